@@ -15,7 +15,7 @@ func newUnlockCommand() *cobra.Command {
 		Long: `Remove every lock at or under PREFIX, such as those that a revoked client has left.
 
 To end a migration, use migrate-etcd --finish or --abort instead. One that still runs has no lock
-until its next write, and only --compare and --finish detect what others write meanwhile.`,
+until its next write, and fails if another client makes a key differ from etcd's meanwhile.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addClientFlags(command)

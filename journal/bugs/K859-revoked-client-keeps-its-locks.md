@@ -13,7 +13,7 @@ A client gets as many locks as remain free, counted by the keys that it may writ
 
 The same tester blocked every client's first lock with 32 locks in a prefix that all may write. So the first lock under each of a client's prefixes is exempt while 16 remain free.
 
-**Limit.** A running migration does not notice an unlock ([K956](K956-migration-misses-its-lost-lock.md)).
+**Limit.** A running migration did not notice an unlock ([K956](K956-migration-misses-its-lost-lock.md)).
 
 **Not chosen.** Letting an administrator's write ignore locks would also let it corrupt a running migration. Requiring `manage` would break the documented migration by a client.
 

@@ -59,6 +59,7 @@ func (m *Migration) followSource(ctx context.Context, leasedCount int) error {
 		return err
 	}
 	m.mayMissDeletes = !watch.hasCompactedDeletes
+	m.requiredCursor = m.stateVersion
 	pending, progressTicks := &changeSet{changes: map[string]client.Operation{}}, time.Tick(progressInterval)
 	for err == nil {
 		select {
@@ -172,6 +173,10 @@ func (m *Migration) reportProgress(ctx context.Context, watch *sourceWatch, leas
 	if err := m.checkStateVersion(ctx); err != nil {
 		return err
 	}
+	if checkedCursor, err := m.foreignWrites.checkWrites(); err != nil || checkedCursor < m.requiredCursor {
+		return err
+	}
+	m.requiredCursor = m.stateVersion
 	// If the watch has ended, header may come from another history.
 	if watch.stream.Context().Err() != nil {
 		return nil

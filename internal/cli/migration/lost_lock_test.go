@@ -1,7 +1,6 @@
 package migration
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,21 +8,46 @@ import (
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/client"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
+
+var unlockAllKeys = client.Operation{Type: api.OperationType_OPERATION_TYPE_UNLOCK_PREFIX}
 
 func TestRunDetectsAWriteWhileItsLockWasRemoved(t *testing.T) {
 	f := startFixture(t)
 	f.writeSource(clientv3.OpPut("alice", "deny"))
-	runError := f.migrate(func() {
-		f.writeDestination(client.Operation{Type: api.OperationType_OPERATION_TYPE_UNLOCK_PREFIX, Key: f.newMigration().Prefix})
+	require.ErrorContains(t, f.migrate(func() {
+		f.writeDestination(unlockAllKeys)
 		f.writeDestination(client.NewPut("alice", []byte("allow")))
 		f.writeSource(clientv3.OpPut("bob", "allow"))
-	})
-	require.NotErrorIs(t, runError, ErrFinished)
-	var err error
-	if keys := f.listDifferentKeys(); runError == nil && len(keys) > 0 {
-		err = fmt.Errorf("the run reports a lag of 0, but the sides differ in %q", keys)
-	}
-	knownbug.ExpectFailure(t, "K956", err, `differ in ["alice"`)
+	}, func() {}), `key "alice" differs`)
+	f.requireOverwriteMakesSidesEqual()
+}
+
+func TestIdleRunDetectsADeleteThatNamesItsLock(t *testing.T) {
+	f := startFixture(t)
+	f.writeSource(clientv3.OpPut("alice", "deny"))
+	require.ErrorContains(t, f.migrate(func() {
+		f.writeDestination(client.Operation{Type: api.OperationType_OPERATION_TYPE_LOCK_PREFIX}, client.NewDelete("alice"))
+	}, func() {}), `key "alice" differs`)
+}
+
+func TestRunTakesNoneOfItsOwnWritesForAForeignOne(t *testing.T) {
+	f := startFixture(t)
+	f.fillSource("key/", 3*maxChangeCount)
+	m := f.newMigration()
+	m.Prefix, m.ReportRestart = "key/", func(cause error) { t.Error(cause) }
+	require.NoError(t, f.runMigration(m, func() {
+		f.writeDestination(unlockAllKeys)
+		f.writeSource(clientv3.OpDelete("key/", clientv3.WithPrefix()))
+	}))
+	require.Empty(t, f.listDifferentKeys())
+}
+
+func TestDeleteOfAbsentKeysHidesNoForeignWriteAtItsCursor(t *testing.T) {
+	d := &foreignWriteDetector{own: map[keyChange]bool{}}
+	d.recordOwnWrite(7, []client.Operation{client.NewDelete("alice")})
+	d.observeUpdate(client.Update{Events: []client.Event{{Key: "alice", Cursor: 7, Deleted: true}, {Key: "bob", Cursor: 7, Deleted: true}}}, nil)
+	_, err := d.checkWrites()
+	require.ErrorIs(t, err, errInterrupted)
+	require.ErrorContains(t, err, `"bob"`)
 }

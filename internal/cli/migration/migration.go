@@ -52,6 +52,10 @@ type Migration struct {
 	replayEndRevision int64
 	// mayMissDeletes means that the current watch lacks hasCompactedDeletes.
 	mayMissDeletes bool
+	// foreignWrites is nil unless the current attempt has acquired the state.
+	foreignWrites *foreignWriteDetector
+	// requiredCursor is the write that foreignWrites must have passed for the next report of progress. Waiting for the latest would stall the copy.
+	requiredCursor uint64
 }
 
 // Progress says that Tidemark has every change through Revision, and that etcd is Lag revisions further.
@@ -84,6 +88,10 @@ func (m *Migration) runAttempt(ctx context.Context, overwrites bool) error {
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	m.foreignWrites = m.startForeignWriteDetector(ctx)
+	defer func() { m.foreignWrites = nil }()
 	header, err := m.readHeader(ctx) // No earlier run can save a revision after this read.
 	if err != nil {
 		return err

@@ -221,5 +221,8 @@ func (m *Migration) saveChanges(ctx context.Context, changes []client.Operation)
 	if err != nil {
 		return 0, fmt.Errorf("write the keys under %q and the progress in %q: %w", m.Prefix, m.getStateKey(), err)
 	}
+	if m.foreignWrites != nil {
+		m.foreignWrites.recordOwnWrite(cursor, changes)
+	}
 	return cursor, nil
 }
