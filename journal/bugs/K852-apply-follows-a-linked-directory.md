@@ -13,7 +13,11 @@
 **Review.** A tester published the token with `cd policies && tidemark apply .`. The path through which the shell entered the working directory is now checked too, and no directory in `.git` is accepted.
 A link that the shell has followed out of a tree without `.git` looks like one of the machine's own.
 
-**Second review.** One case stays open. If the job's runner starts the command inside the linked directory, or enters it in a tree without `.git`, `apply .` publishes the link's target. In the first case the process has no trace of the link.
-Refusing `.` would close both, and is untried. `filetree.TestListRefusesADirectoryThatWasEnteredThroughALink` is expected to fail.
+**Second review.** If the job's runner started the command inside the linked directory, or entered it in a tree without `.git`, `apply .` published the link's target. In the first case the process has no trace of the link.
+Now any directory that contains the working directory is refused, also by its absolute path, since `"$PWD"` would be the obvious replacement. That costs a legitimate `apply .`, even at a checkout's root, which `policies -> .` would enter.
+`filetree.TestListRefusesADirectoryThatWasEnteredThroughALink` shows it.
+
+**Open.** A job that starts in a linked directory and runs `apply rules` still publishes a directory of that name elsewhere on the machine, if one exists. The process sees exactly what a user sees who runs that command there on purpose.
+Only accepting no file that git does not track would close it, which excludes generated files and trees without git. `filetree.TestListRefusesASubdirectoryOfALinkedWorkingDirectory` is expected to fail.
 
 **Test.** `filetree.TestListRefusesALinkInThePathOfTheDirectory`.

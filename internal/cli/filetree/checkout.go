@@ -52,6 +52,10 @@ func checkRoot(directory, root string) error {
 	if err == nil && slices.Contains(strings.Split(root, separator), gitDirectory) {
 		err = fmt.Errorf("%q is in %s, which can hold the pipeline's credentials", root, gitDirectory)
 	}
+	// A process that was started in a linked directory has no trace of the link, so only a name below it selects the files.
+	if err == nil && slices.Contains(slices.Collect(listAncestors(workingDirectory)), root) {
+		err = fmt.Errorf("%q contains the working directory, which may have been entered through a commit's symbolic link; start the command in the parent directory, and pass the directory's name", directory)
+	}
 	return err
 }
 

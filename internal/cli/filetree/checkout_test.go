@@ -33,12 +33,28 @@ func TestListRefusesALinkInThePathOfTheDirectory(t *testing.T) {
 	}
 }
 
-func TestListRefusesADirectoryThatWasEnteredThroughALink(t *testing.T) {
-	entered, err := filepath.EvalSymlinks(createTree(t, ".git/config", "../secrets/token", "policies -> ../secrets") + "/policies")
+// enterLinkedDirectory is what a job's runner does, which leaves no trace of the link in the environment.
+func enterLinkedDirectory(t *testing.T, link string, files ...string) (entered string) {
+	entered, err := filepath.EvalSymlinks(createTree(t, append(files, ".git/config", link)...) + "/policies")
 	require.NoError(t, err)
 	t.Chdir(entered)
-	tree, _ := List(t.Context(), ".", Filter{})
-	if tree.Paths["token"] != "" {
+	return entered
+}
+
+func TestListRefusesADirectoryThatWasEnteredThroughALink(t *testing.T) {
+	for _, link := range []string{"policies -> ../secrets", "policies -> ."} {
+		entered := enterLinkedDirectory(t, link, "../secrets/token", "../secrets/empty/.keep", "empty/.keep")
+		for _, path := range []string{".", "./", "..", "empty/..", entered} {
+			_, err := List(t.Context(), path, Filter{})
+			require.ErrorContains(t, err, "contains the working directory", path)
+		}
+	}
+}
+
+func TestListRefusesASubdirectoryOfALinkedWorkingDirectory(t *testing.T) {
+	enterLinkedDirectory(t, "policies -> ../secrets", "../secrets/rules/token")
+	var err error
+	if tree, _ := List(t.Context(), "rules", Filter{}); tree.Paths["token"] != "" {
 		err = errors.New("the token is listed")
 	}
 	knownbug.ExpectFailure(t, "K852", err, "the token is listed")

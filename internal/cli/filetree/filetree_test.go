@@ -30,10 +30,10 @@ func createTree(t *testing.T, entries ...string) string {
 
 func TestListTakesACheckoutAsUsersHaveIt(t *testing.T) {
 	directory := createTree(t, "a b.json", "cafe\u0301", "common/rule", "eu -> common", "us/rule -> ../common/rule", "absolute -> ROOT/common/rule",
-		"..data/mounted", "mounted -> ..data/mounted", ".manifest", "../link -> tree",
+		"..data/mounted", "mounted -> ..data/mounted", ".manifest", "../link -> tree", "../sibling/file", "../entered -> sibling",
 		".git/config", "vendor/.git", ".gitignore", "a~", "#a#", ".#a -> user@host.1", "us/.a.swp", "a.BAK", "a.orig", "Thumbs.db")
-	t.Chdir(filepath.Join(directory, "../link"))
-	for _, spelling := range []string{directory, directory + "/", directory + "/../link", ".", "../tree"} {
+	t.Chdir(filepath.Join(directory, "../entered"))
+	for _, spelling := range []string{directory, directory + "/", directory + "/../link", "../tree"} {
 		tree, err := List(t.Context(), spelling, Filter{Included: []string{".manifest", ".gi?"}})
 		require.NoError(t, err)
 		require.Equal(t, []string{".manifest", "a b.json", "absolute", "caf\u00e9", "common/rule", "eu/rule", "mounted", "us/rule"}, slices.Sorted(maps.Keys(tree.Paths)))
