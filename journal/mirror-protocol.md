@@ -58,6 +58,8 @@ Take two histories with the same snapshot. In one, the node grants a lease after
 It receives the same batches in both, so without the generation counter it sends the same report. The only safe rules are to journal each lease, which I20 forbids, or to
 wait 5 s in every confirmation. A jump of the cluster's uptime would reveal most restores, but not a short one, and would also delay confirmations after each pause. So K521 stays open.
 
+That argument assumed that no other node remembers a grant. [Numbered rounds of leases](lease-rounds.md) drop that assumption.
+
 ## Heartbeats of watches
 
 Watches already shared one timer, which woke all of them in one burst. Each write stream had its own, and a Go client has one beside its watches.
