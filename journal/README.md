@@ -5,6 +5,7 @@ Entries describe the code of their time; [`docs/`](../docs) describes today's. [
 
 - [Admission: dividing a node among its clients](admission.md)
 - [The limits of security that the manual admits](admitted-security-limits.md)
+- [The wrong answers that the manual admits](admitted-wrong-answers.md)
 - [The agent's outputs: OPA, files and local reads](agent-outputs.md)
 - [What an agent takes as proof](agent-proofs.md)
 - [Agents in the cluster](agents.md)
@@ -65,6 +66,7 @@ Entries describe the code of their time; [`docs/`](../docs) describes today's. [
 - [Changing the voters by joint consensus](joint-consensus.md)
 - [The Helm chart, and the removal of terminated pods](kubernetes.md)
 - [Writing on under faults that last](lasting-faults.md)
+- [Numbered rounds of leases](lease-rounds.md)
 - [Leases, TTLs and increments](leases.md)
 - [Lineage](lineage.md)
 - [What makes the main job's writes late](main-tail.md)

@@ -61,6 +61,9 @@ func TestSilentMembersExpireWithoutAnOperator(t *testing.T) {
 	require.Len(t, fleet.Expired, 2)
 	require.Len(t, s.runFleetCommand(1, "verify").Expired, 2)
 	require.Len(t, s.runFleetCommand(0, "verify --accept-expired").Expired, 2)
+	_, stderr := runCommand(t, exitRefused, "admin", "upgrade", "--endpoint", s.getNode("us-west-replica-1").Address)
+	require.Contains(t, stderr, "may run an earlier release")
+	runCommand(t, exitSuccess, "admin", "upgrade", "--accept-expired", "--endpoint", s.getNode("us-west-replica-1").Address)
 
 	s.restartNodes(killedReplica)
 	s.healFaults()

@@ -26,17 +26,21 @@ func newUpgradeCommand() *cobra.Command {
 		Long: `Raise the cluster's format version, after every node runs this release.
 
 It cannot be undone. It is refused while a node in the roster is too old, had
---serve-stale or does not answer. It does not ask the expired members, so you attest that
+--serve-stale, does not answer or has expired. It cannot ask a removed node, so you attest that
 ` + upgradeAssumption + `.
 On a terminal, the command asks for that.`,
 		Args: cobra.NoArgs,
 	}
 	flags := addClientFlags(command)
 	isAttested := command.Flags().Bool("yes", false, "do not ask for confirmation")
+	acceptsExpired := command.Flags().Bool("accept-expired", false, "proceed although expired nodes are not asked, and may run an earlier release")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		err := flags.runWithFleet(command.Context(), func(_ *transport.Pool, fleet []replica.FleetNode) error {
 			nodes := listNodesToUpgrade(fleet)
 			err := errors.Join(checkNoEntryServesStale(fleet), checkFleetReadsLatestFormat(nodes))
+			if !*acceptsExpired {
+				err = errors.Join(err, checkNoMemberIsExpired(fleet))
+			}
 			if err == nil && !*isAttested && isTerminal(command.InOrStdin()) {
 				err = askForAttestation(command, len(nodes))
 			}
@@ -75,6 +79,15 @@ func checkFleetReadsLatestFormat(fleet []replica.FleetNode) error {
 		}
 	}
 	return errors.Join(errs...)
+}
+
+// checkNoMemberIsExpired protects a node that is only cut off, which would never apply a batch again on an earlier release.
+func checkNoMemberIsExpired(fleet []replica.FleetNode) error {
+	_, expired := replica.SplitExpired(fleet)
+	if len(expired) == 0 {
+		return nil
+	}
+	return fmt.Errorf("expired nodes, such as %q, may run an earlier release; reconnect them, run tidemark fleet remove for those that are gone, or pass --accept-expired", expired[0].Peer.Name)
 }
 
 // checkNoEntryServesStale also covers the expired members, which an earlier release could start from their disks (I17).

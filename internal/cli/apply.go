@@ -14,7 +14,8 @@ import (
 )
 
 const treeHelp = `The file DIRECTORY/a/b is the key PREFIXa/b, and its bytes are the value. Hidden files and editors' backup files
-are ignored, and keys with such names are never deleted. A symbolic link must stay within DIRECTORY, and cannot stand for it.`
+are ignored, and keys with such names are never deleted. A symbolic link must stay within DIRECTORY, and cannot stand for it.
+DIRECTORY cannot be the working directory, nor contain it.`
 
 // treeFlags are the flags of the commands that compare a directory with a prefix.
 type treeFlags struct {
@@ -75,6 +76,7 @@ func (f *treeFlags) printNotes(command *cobra.Command, tree filetree.Tree, plan 
 	} else {
 		printNote("no file for %s; --prune deletes such keys", plan.ExtraKeys)
 	}
+	printNote("a file makes %s permanent, which removes its TTL or lease", plan.TemporaryKeys)
 	var markedKeys []string
 	for _, change := range plan.Changes {
 		if hasWindowsTextMarks(change.Value) {

@@ -66,6 +66,7 @@ keeping "p/.hidden", because --prune spares ignored names
 	require.Equal(t, map[string]string{"p/same": "1", "p/edited": "a\n\x1b[2J\n", "p/added": "\x00", "p/team/café rules": "", "p/.hidden": "1", "p-old/a": "1"}, shell.readValues())
 
 	shell.runCommand("put p/same 1 --ttl 1h", "", exitSuccess)
+	require.Contains(t, shell.runCommand("apply --dry-run"+second, "", exitSuccess), `a file makes "p/same" permanent`)
 	require.Contains(t, shell.runCommand("apply"+second, "", exitSuccess), "1 put and 0 deleted")
 	require.NotContains(t, shell.runCommand("get p/same --linearizable", "", exitSuccess), "TTL")
 }

@@ -579,3 +579,5 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K980](K980-deleted-progress-finishes-a-migration.md): `migrate-etcd` reports a finished migration when its progress key is deleted
 - [K981](K981-revert-passes-a-restored-key.md): `revert --cursor` is not refused when a later write has restored one of its keys
 - [K982](K982-earlier-replica-registers-after-the-upgrade.md): a replica of 0.3.0 that starts after `admin upgrade` fails every confirmation
+- [K1008](K1008-clone-hides-its-original.md): a copy of a node hides its running original from confirmations
+- [K1009](K1009-upgrade-ignores-expired-nodes.md): `admin upgrade` succeeds beside an expired node that may run an earlier release

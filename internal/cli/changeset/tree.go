@@ -29,6 +29,8 @@ type TreePlan struct {
 	Plan
 	// ExtraKeys have no file, and stay.
 	ExtraKeys []string
+	// TemporaryKeys have a file, and a TTL or a lease that the plan removes.
+	TemporaryKeys []string
 	// ManagedKeyCount is the number of existing keys that TreeOptions.Filter does not ignore.
 	ManagedKeyCount int
 }
@@ -86,6 +88,9 @@ func (p *TreePlan) addFile(filePath string, record client.Record, options TreeOp
 	value, err := filetree.ReadValue(filePath)
 	if err != nil {
 		return err
+	}
+	if record.HasLease {
+		p.TemporaryKeys = append(p.TemporaryKeys, record.Key)
 	}
 	p.addChange(client.NewPermanentPut(record.Key, value), record, options)
 	return nil
