@@ -37,16 +37,18 @@ const (
 )
 
 var (
-	batchesPath = flag.String("batches", "", "file of the generated batches")
-	directory   = flag.String("directory", "", "parent of the store, on the disk to measure")
-	isVoter     = flag.Bool("voter", false, "add an archive, and syncs like those of a write-ahead log")
-	rate        = flag.Int("rate", 20_000, "offered edits per second")
-	phaseCount  = flag.Int("phases", 4, "number of measured intervals")
-	phaseLength = flag.Int("phase-length", 400_000, "edits in each interval")
-	diskSize    = flag.Int64("disk-size", 25e9/sizeDivisor, "bytes that the store and the archive may use")
-	cacheSize   = flag.Int64("cache-size", 1<<40, "result of store.Options.GetCacheSize")
-	latency     = flag.Duration("write-latency", 0, "time added to each write of the store and the archive")
-	profilePath = flag.String("profile", "", "file for a CPU profile of the last interval")
+	batchesPath   = flag.String("batches", "", "file of the generated batches")
+	directory     = flag.String("directory", "", "parent of the store, on the disk to measure")
+	isVoter       = flag.Bool("voter", false, "add an archive, and syncs like those of a write-ahead log")
+	rate          = flag.Int("rate", 20_000, "offered edits per second")
+	phaseCount    = flag.Int("phases", 4, "number of measured intervals")
+	phaseLength   = flag.Int("phase-length", 400_000, "edits in each interval")
+	diskSize      = flag.Int64("disk-size", 25e9/sizeDivisor, "bytes that the store and the archive may use")
+	cacheSize     = flag.Int64("cache-size", 1<<40, "result of store.Options.GetCacheSize")
+	latency       = flag.Duration("write-latency", 0, "time added to each write of the store and the archive")
+	workerCount   = flag.Int("workers", 4, "store.Options.WorkerCount")
+	defersArchive = flag.Bool("defer-archive", false, "run the archive only after each interval, and report its rate")
+	profilePath   = flag.String("profile", "", "file for a CPU profile of the last interval")
 )
 
 func requireSuccess(err error) {
@@ -113,7 +115,7 @@ func main() {
 	defer os.RemoveAll(root)
 	var usedSize, peakSize atomic.Int64
 	target := requireValue(store.Open(store.Options{
-		FS: vfs.NewDirectoryGuard(slowFS{latency: *latency}, root), Directory: filepath.Join(root, "store"), Clock: clock.System{}, MayHoldLastCopy: *isVoter,
+		FS: vfs.NewDirectoryGuard(slowFS{latency: *latency}, root), Directory: filepath.Join(root, "store"), Clock: clock.System{}, MayHoldLastCopy: *isVoter, WorkerCount: *workerCount,
 		Retention:        store.Retention{MaxBytes: 2 << 30 / sizeDivisor, MinAge: time.Second},
 		GetSpareDiskSize: func() int64 { return *diskSize - usedSize.Load() }, GetCacheSize: func() int64 { return *cacheSize },
 	}))
@@ -147,11 +149,12 @@ func main() {
 	requireValue(target.Sync())
 	fmt.Printf("import: %.0f MB/s\n", float64(target.GetStats().WrittenBytes)/1e6/time.Since(startedAt).Seconds())
 	_, _ = decodes.takeSummary(), applies.takeSummary()
-	getBacklog := func() (float64, bool) { return 0, false }
+	var history *archive.Archive
 	if *isVoter {
-		history := openArchive(target, filepath.Join(root, "history"))
-		getBacklog = history.GetBacklog
-		tasks.Go(func() { history.Run(ctx) })
+		history = openArchive(target, filepath.Join(root, "history"))
+		if !*defersArchive {
+			tasks.Go(func() { history.Run(ctx) })
+		}
 		tasks.Go(func() { probeSyncs(ctx, filepath.Join(root, "log"), &syncs) })
 	}
 	process := requireValue(procfs.Self())
@@ -162,11 +165,20 @@ func main() {
 		stats, transfers, cpuTime, startedAt := target.GetStats(), requireValue(process.IO()), requireValue(process.Stat()).CPUTime(), time.Now()
 		applyBatches(*phaseLength, batchLength*time.Second/time.Duration(*rate))
 		count, after := float64(*phaseLength), requireValue(process.IO())
-		backlog, _ := getBacklog()
+		var backlog float64
+		if *isVoter {
+			backlog, _ = history.GetBacklog()
+		}
 		fmt.Printf("%.0f edits/s, %.0f µs; ms for decode %s, apply %s, sync %s; bytes read %.0f, written %.0f, by the store %.0f; disk %.2f GB; archive backlog %.3f\n",
 			count/time.Since(startedAt).Seconds(), (requireValue(process.Stat()).CPUTime()-cpuTime)*1e6/count, decodes.takeSummary(), applies.takeSummary(), syncs.takeSummary(),
 			float64(after.ReadBytes-transfers.ReadBytes)/count, float64(after.WriteBytes-transfers.WriteBytes)/count,
 			float64(target.GetStats().WrittenBytes-stats.WrittenBytes)/count, float64(peakSize.Swap(0))/1e9, backlog)
+		if *isVoter && *defersArchive {
+			startedAt, cpuTime = time.Now(), requireValue(process.Stat()).CPUTime()
+			for requireValue(history.Maintain()) {
+			}
+			fmt.Printf("archive: %.0f edits/s, %.1f µs\n", count/time.Since(startedAt).Seconds(), (requireValue(process.Stat()).CPUTime()-cpuTime)*1e6/count)
+		}
 	}
 	pprof.StopCPUProfile()
 }

@@ -87,7 +87,7 @@ func (c *compaction) runStep() (done bool, err error) {
 		c.findValues()
 		return false, nil
 	}
-	errs := make([]error, min(len(c.workers), len(c.victims), c.filler.directory.GetRequiredDepth()))
+	errs := make([]error, min(len(c.victims), c.filler.getBulkWorkerCount()))
 	syncutil.RunTasks(len(errs), len(errs), func(workerIndex, i int) {
 		errs[i] = c.workers[workerIndex].copyValues(c.filler, c.victims[i], c.values[c.victims[i]])
 	})

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
@@ -19,10 +20,12 @@ type writeBuffers struct {
 	*state
 	// flushNeeded wakes Run when a segment is sealed.
 	flushNeeded syncutil.Wakeup
-	// logSealed wakes runLogFlushes when a log segment is full.
-	logSealed   syncutil.Wakeup
-	lastID      uint32
-	log, values openSegment
+	// logSealed wakes runLogFlushes when a log segment is sealed.
+	logSealed syncutil.Wakeup
+	// hasLogFlusher is set while runLogFlushes runs and its last flush has not failed.
+	hasLogFlusher atomic.Bool
+	lastID        uint32
+	log, values   openSegment
 	// sealed segments take no more appends and wait for their flush, oldest first.
 	sealed []*segment.Segment
 	// cached is the newest flushed log segment. It stays in memory, so that a
@@ -89,9 +92,6 @@ func (w *writeBuffers) sealIfFull(open *openSegment) {
 	if open.segment.GetSize() >= open.fullSize {
 		w.sealSegment(open)
 		w.flushNeeded.Notify()
-		if open == &w.log {
-			w.logSealed.Notify()
-		}
 	}
 }
 
@@ -101,6 +101,9 @@ func (w *writeBuffers) sealSegment(open *openSegment) {
 		w.sealed = append(w.sealed, open.segment)
 		w.directory.SetBacklog(len(w.sealed))
 		*open = openSegment{}
+		if open == &w.log {
+			w.logSealed.Notify()
+		}
 	}
 }
 
@@ -119,9 +122,13 @@ func (w *writeBuffers) sealSegments(isDue func(*openSegment) bool) []*segment.Se
 // flushDueSegments writes the segments that are full or have waited long enough.
 func (w *writeBuffers) flushDueSegments() error {
 	now, uptime := w.options.Clock.GetElapsed(), w.GetHead().Uptime
-	return w.flushSegments(w.sealSegments(func(open *openSegment) bool {
+	sealed := w.sealSegments(func(open *openSegment) bool {
 		return open.flushAt != 0 && open.flushAt <= now || open.flushUptime != 0 && open.flushUptime <= uptime
-	}))
+	})
+	if w.hasLogFlusher.Load() { // Waiting for it would starve the tasks whenever the disk is the bottleneck (I10).
+		sealed = slices.DeleteFunc(sealed, func(s *segment.Segment) bool { return s.Kind == segment.KindLog })
+	}
+	return w.flushSegments(sealed)
 }
 
 // flushSealedLog writes the log segments that wait for their flush.
@@ -148,17 +155,23 @@ func (w *writeBuffers) limitBacklog() error {
 	return w.flushSegments(excess)
 }
 
-// flushSegments writes sealed segments. Concurrent calls may name the same ones.
+// flushSegments writes sealed segments, several at once if the load needs that. Concurrent calls may name the same ones.
+// A crash can thus leave a gap in the log, as it can before the directory's sync. Recovery ends at the gap.
 func (w *writeBuffers) flushSegments(sealed []*segment.Segment) error {
-	for _, target := range sealed {
-		if err := target.Flush(); err != nil {
-			return fmt.Errorf("write segment %v: %w", target.Name, err)
+	return syncutil.RunUntilError(w.getBulkWorkerCount(), len(sealed), func(i int) error {
+		if err := sealed[i].Flush(); err != nil {
+			return fmt.Errorf("write segment %v: %w", sealed[i].Name, err)
 		}
-		if evicted := w.recordFlush(target); evicted != nil {
+		if evicted := w.recordFlush(sealed[i]); evicted != nil {
 			evicted.Evict()
 		}
-	}
-	return nil
+		return nil
+	})
+}
+
+// getBulkWorkerCount returns the number of goroutines that flush or compact segments at the present load.
+func (s *state) getBulkWorkerCount() int {
+	return min(s.options.WorkerCount, s.directory.GetRequiredDepth())
 }
 
 // recordFlush returns the segment whose memory is no longer needed, if any.
@@ -171,7 +184,7 @@ func (w *writeBuffers) recordFlush(flushed *segment.Segment) *segment.Segment {
 	}
 	w.sealed = slices.Delete(w.sealed, i, i+1)
 	w.directory.SetBacklog(len(w.sealed))
-	if flushed.Kind == segment.KindLog {
+	if flushed.Kind == segment.KindLog && (w.cached == nil || w.cached.ID < flushed.ID) {
 		flushed, w.cached = w.cached, flushed
 	}
 	return flushed

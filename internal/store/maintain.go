@@ -121,6 +121,8 @@ func (m *maintainer) takeStepCount() int {
 // meanwhile reads work, and Apply does until its backlog is full.
 func (m *maintainer) Run(ctx context.Context) {
 	var flusher sync.WaitGroup
+	m.buffers.hasLogFlusher.Store(true)
+	defer m.buffers.hasLogFlusher.Store(false)
 	defer flusher.Wait()
 	flusher.Go(func() { m.runLogFlushes(ctx) })
 	for ctx.Err() == nil {
@@ -143,7 +145,9 @@ func (m *maintainer) Run(ctx context.Context) {
 // runLogFlushes writes each full log segment at once. One call of Maintain can take seconds, in which the backlog would fill.
 func (m *maintainer) runLogFlushes(ctx context.Context) {
 	for m.buffers.logSealed.Wait(ctx) {
-		if err := m.flushLog(); err != nil {
+		err := m.flushLog()
+		m.buffers.hasLogFlusher.Store(err == nil) // Otherwise Maintain repeats the flush, and runs no task until it succeeds.
+		if err != nil {
 			m.reportFailure(err)
 			clock.Sleep(ctx, errorRetryInterval)
 		}

@@ -37,7 +37,7 @@ type Options struct {
 	TrackRequests bool
 	RequestWindow int
 
-	// WorkerCount bounds the goroutines of a call that encodes or decodes a snapshot, or loads a checkpoint.
+	// WorkerCount bounds the goroutines of a call that encodes or decodes a snapshot, loads a checkpoint, flushes, compacts or archives.
 	WorkerCount int
 	// SegmentSize is the size in bytes by which a segment is written to disk.
 	SegmentSize int64

@@ -26,20 +26,20 @@ func RunInParallel(count int, run func(index int) error) error {
 		elapsed, doneCount := time.Since(startTime), index+1
 		remaining := elapsed / time.Duration(doneCount) * time.Duration(count-doneCount)
 		if workerCount := min(1+int(remaining/minWorkerDuration), count-doneCount, maxWorkerCount); elapsed >= minWorkerDuration && workerCount > 1 {
-			return runOnWorkers(workerCount, doneCount, count, run)
+			return RunUntilError(workerCount, count-doneCount, func(index int) error { return run(doneCount + index) })
 		}
 	}
 	return nil
 }
 
-// runOnWorkers calls run for each index from startIndex to before endIndex, until a call fails.
-func runOnWorkers(workerCount, startIndex, endIndex int, run func(index int) error) error {
+// RunUntilError calls run for each index below count, on up to workerCount goroutines, until a call fails.
+func RunUntilError(workerCount, count int, run func(index int) error) error {
 	var failure atomic.Pointer[error]
-	RunTasks(workerCount, endIndex-startIndex, func(_, taskIndex int) {
+	RunTasks(workerCount, count, func(_, taskIndex int) {
 		if failure.Load() != nil {
 			return
 		}
-		if err := run(startIndex + taskIndex); err != nil {
+		if err := run(taskIndex); err != nil {
 			failure.CompareAndSwap(nil, new(err))
 		}
 	})

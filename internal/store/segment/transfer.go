@@ -32,6 +32,7 @@ type deviceQueue struct {
 	minQueueDepth             int64
 	backlogLength             atomic.Int64
 	journalRate               atomic.Int64
+	siblingBacklogLength      atomic.Int64
 }
 
 func newDeviceQueue() *deviceQueue {
@@ -44,13 +45,19 @@ func (d *Directory) AllowParallelRequests() { d.minQueueDepth = maxQueueDepth }
 // SetBacklog reports the number of segments that wait for their flush.
 func (d *Directory) SetBacklog(segmentCount int) { d.backlogLength.Store(int64(segmentCount)) }
 
+// SetSiblingBacklog is SetBacklog for the archive. Its backlog lowers the journal's rate, which must not slow it further.
+func (d *Directory) SetSiblingBacklog(segmentCount int) {
+	d.siblingBacklogLength.Store(int64(segmentCount))
+}
+
 // SetJournalRate reports the bytes per second that the store applies. Compaction, checkpoints
 // and the archive write in proportion to them, and have no part in the backlog.
 func (d *Directory) SetJournalRate(bytesPerSecond int64) { d.journalRate.Store(bytesPerSecond) }
 
 // getQueueSize returns the bytes of bulk writes that the load needs in flight.
 func (q *deviceQueue) getQueueSize() int64 {
-	return minWriteSize << min(max(q.backlogLength.Load()/segmentsPerDoubling, q.journalRate.Load()/ratePerDoubling), maxDoublingCount)
+	backlogLength := max(q.backlogLength.Load(), q.siblingBacklogLength.Load())
+	return minWriteSize << min(max(backlogLength/segmentsPerDoubling, q.journalRate.Load()/ratePerDoubling), maxDoublingCount)
 }
 
 // GetRequiredDepth returns the number of concurrent bulk requests that the load needs.

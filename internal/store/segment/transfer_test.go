@@ -23,6 +23,10 @@ func TestWritesGrowWithTheBacklog(t *testing.T) {
 		writes := writeRecorder{}
 		require.NoError(t, directory.writeBulk(writes, make([]byte, size+100), 7))
 		require.Equal(t, writeRecorder{7: size, int64(7 + size): 100}, writes, "backlog of %d", segmentCount)
+		directory.SetBacklog(0)
+		directory.SetSiblingBacklog(segmentCount)
+		require.EqualValues(t, size, min(directory.getQueueSize(), maxWriteSize), "sibling's backlog of %d", segmentCount)
+		directory.SetSiblingBacklog(0)
 	}
 }
 
