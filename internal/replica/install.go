@@ -42,7 +42,7 @@ func (n *Replicator) installSnapshot(ctx context.Context, source *peerpb.NodeSta
 	// The copy of values would take the bandwidth that the subscription needs to catch up.
 	resumeCopy := sync.OnceFunc(n.copier.Suspend())
 	defer resumeCopy()
-	if staging := n.beginStaging(source.Peer); staging != nil {
+	if staging := n.beginStaging(source); staging != nil {
 		transfer.WaitForValues = staging.waitForValues
 		resumeCopy()
 	}

@@ -110,6 +110,8 @@ type Replicator struct {
 	wanBootstrapBytes atomic.Uint64
 	// stagedOutageCount is the StaleCount of the liveness at the start of the last staging.
 	stagedOutageCount atomic.Uint64
+	// stagingDelay is nil before the first snapshot.
+	stagingDelay atomic.Pointer[stagingDelay]
 	// failedReplayIndex is the head at the last failure that recordFeedFailure has counted.
 	failedReplayIndex atomic.Uint64
 }

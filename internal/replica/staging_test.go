@@ -1,17 +1,13 @@
 package replica
 
 import (
-	"errors"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/store"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 // returningRegion is replicas that serve reads, and have missed the changes of all keys.
@@ -19,28 +15,17 @@ type returningRegion struct {
 	*testCluster
 	replicas  []*testNode
 	isServing atomic.Bool
-	clock     skippingClock
-}
-
-// skippingClock is the system's clock plus the time that a test has skipped.
-type skippingClock struct {
-	clock.System
-	skipped atomic.Int64
-}
-
-func (c *skippingClock) GetElapsed() time.Duration {
-	return c.System.GetElapsed() + time.Duration(c.skipped.Load())
 }
 
 // startReturningRegion returns as soon as the replicas can reach the voter again.
-func startReturningRegion(t *testing.T, retention store.Retention, replicaCount int, rateLimit int64) *returningRegion {
+func startReturningRegion(t *testing.T, retention store.Retention, replicaCount int, rateLimit int64, beforeReturn ...func(voter *testNode)) *returningRegion {
 	r := &returningRegion{testCluster: newTestCluster(t, 1, retention)}
 	r.isServing.Store(true)
 	r.putKeys(largeKeyCount, 10)
 	dialer := &faultyDialer{address: r.voters[0].self.Address}
 	for range replicaCount {
 		r.replicas = append(r.replicas, r.startReplica(withRateLimit(rateLimit), func(options *Options) {
-			options.Network.Dialer, options.IsServing, options.Clock = dialer, r.isServing.Load, &r.clock
+			options.Network.Dialer, options.IsServing = dialer, r.isServing.Load
 		}))
 		r.requireConverged(r.replicas...)
 	}
@@ -51,6 +36,9 @@ func startReturningRegion(t *testing.T, retention store.Retention, replicaCount 
 	}
 	r.putKeys(largeKeyCount, largeValueSize)
 	r.waitUntil("the changes are trimmed", func() bool { return r.voters[0].getHead().TrimCursor == r.voters[0].getHead().Cursor })
+	for _, prepare := range beforeReturn {
+		prepare(r.voters[0])
+	}
 	dialer.isBroken.Store(false)
 	return r
 }
@@ -98,19 +86,25 @@ func TestReplicaThatRefusesReadsSwitchesAtOnce(t *testing.T) {
 }
 
 func TestWholeRegionServesItsOldStateForOneStagingAtMost(t *testing.T) {
-	const replicaCount = 4
-	r := startReturningRegion(t, shortRetention, replicaCount, 256<<10)
-	isStaging := func(replica *testNode) bool { return replica.getHead().CopyTarget.StagedCursor != 0 }
-	hasSwitched := func(replica *testNode) bool { return replica.snapshotCount.Load() > 1 }
-	r.waitUntil("an index is staged", func() bool { return slices.ContainsFunc(r.replicas, isStaging) })
-	waiting := slices.DeleteFunc(slices.Clone(r.replicas), func(replica *testNode) bool { return replica.isInstalling.Load() })
-	r.clock.skipped.Store(int64(maxStagingDuration + time.Second))
-	var err error
-	r.waitUntil("every other replica has switched, or one stages", func() bool {
-		if slices.ContainsFunc(waiting, isStaging) {
-			err = errors.New("a replica begins its staging after that of its parent has used up maxStagingDuration")
-		}
-		return err != nil || !slices.ContainsFunc(waiting, func(replica *testNode) bool { return !hasSwitched(replica) })
+	const replicaCount, relayStagingDuration = 4, time.Second
+	r := startReturningRegion(t, shortRetention, replicaCount, 256<<10, func(voter *testNode) {
+		// A jump of the clocks would time out every report, and make a relay of each replica. So the voter reports the time as spent.
+		now := voter.options.Clock.GetElapsed()
+		voter.stagingDelay.Store(&stagingDelay{startedAt: now - maxStagingDuration + relayStagingDuration, endedAt: now})
 	})
-	knownbug.ExpectFailure(t, "K894", err, "begins its staging after")
+	stagedBelow := map[bool]bool{} // By whether the upstream is a voter.
+	r.waitUntil("every replica has switched", func() bool {
+		switchedCount := 0
+		for _, replica := range r.replicas {
+			if upstream := replica.view.Load().Upstream; upstream != nil && replica.getHead().CopyTarget.StagedCursor != 0 {
+				stagedBelow[upstream.IsVoter] = true
+			}
+			if replica.snapshotCount.Load() > 1 {
+				switchedCount++
+			}
+		}
+		return switchedCount == replicaCount
+	})
+	require.True(t, stagedBelow[true], "a relay stages for the remaining time")
+	require.False(t, stagedBelow[false], "a replica begins its staging after that of its parent has used up maxStagingDuration")
 }

@@ -85,6 +85,7 @@ func (n *Replicator) buildNodeStatus() *peerpb.NodeStatus {
 		TrimCursor:        head.TrimCursor,
 		KeyCount:          uint64(head.KeyCount),
 		MissingValueCount: uint64(head.MissingCount),
+		StagingDelayNanos: int64(n.getStagingDelay()),
 		StagedCursor:      head.CopyTarget.StagedCursor,
 		StaleReason:       n.options.Liveness.GetState().Reason,
 		IsLeaving:         n.isLeaving.Load(),

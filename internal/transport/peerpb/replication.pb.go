@@ -210,6 +210,8 @@ type NodeStatus struct {
 	FailoverReason string `protobuf:"bytes,46,opt,name=failover_reason,json=failoverReason,proto3" json:"failover_reason,omitempty"`
 	// The number of children for which a replica has the bandwidth, or 0 if it has met no such limit.
 	ChildLimit uint32 `protobuf:"varint,60,opt,name=child_limit,json=childLimit,proto3" json:"child_limit,omitempty"`
+	// For how long stagings on this node and its ancestors have delayed its latest snapshot, or 0 if that is not recent.
+	StagingDelayNanos int64 `protobuf:"varint,61,opt,name=staging_delay_nanos,json=stagingDelayNanos,proto3" json:"staging_delay_nanos,omitempty"`
 	// That of the voters, of the node's ancestors and of the node.
 	Diagnosis     *Diagnosis `protobuf:"bytes,90,opt,name=diagnosis,proto3" json:"diagnosis,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -522,6 +524,13 @@ func (x *NodeStatus) GetFailoverReason() string {
 func (x *NodeStatus) GetChildLimit() uint32 {
 	if x != nil {
 		return x.ChildLimit
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetStagingDelayNanos() int64 {
+	if x != nil {
+		return x.StagingDelayNanos
 	}
 	return 0
 }
@@ -1688,7 +1697,7 @@ const file_internal_transport_peerpb_replication_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\"e\n" +
 	"\fProbeRequest\x12%\n" +
 	"\x0eposition_index\x18\x01 \x01(\x04R\rpositionIndex\x12.\n" +
-	"\x13with_missing_ranges\x18\x02 \x01(\bR\x11withMissingRanges\"\xc7\r\n" +
+	"\x13with_missing_ranges\x18\x02 \x01(\bR\x11withMissingRanges\"\xf7\r\n" +
 	"\n" +
 	"NodeStatus\x12*\n" +
 	"\x04peer\x18\x01 \x01(\v2\x16.tidemark.peer.v1.PeerR\x04peer\x12\x19\n" +
@@ -1742,7 +1751,8 @@ const file_internal_transport_peerpb_replication_proto_rawDesc = "" +
 	"\x0efailover_index\x18- \x01(\x04R\rfailoverIndex\x12'\n" +
 	"\x0ffailover_reason\x18. \x01(\tR\x0efailoverReason\x12\x1f\n" +
 	"\vchild_limit\x18< \x01(\rR\n" +
-	"childLimit\x129\n" +
+	"childLimit\x12.\n" +
+	"\x13staging_delay_nanos\x18= \x01(\x03R\x11stagingDelayNanos\x129\n" +
 	"\tdiagnosis\x18Z \x01(\v2\x1b.tidemark.peer.v1.DiagnosisR\tdiagnosisB\x15\n" +
 	"\x13_backup_child_count\"=\n" +
 	"\bBatchAge\x12\x14\n" +

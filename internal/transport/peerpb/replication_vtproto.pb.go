@@ -205,6 +205,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb1
 	}
+	if m.StagingDelayNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StagingDelayNanos))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.ChildLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChildLimit))
 		i--
@@ -1715,6 +1722,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.ChildLimit != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChildLimit))
+	}
+	if m.StagingDelayNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StagingDelayNanos))
 	}
 	if m.MemberId != 0 {
 		n += 10
@@ -3285,6 +3295,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ChildLimit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StagingDelayNanos", wireType)
+			}
+			m.StagingDelayNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StagingDelayNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
