@@ -11,11 +11,11 @@ import (
 // NewUnpackTask returns the task that decodes those deltas of unpacker whose bases the store has applied.
 // The caller adds a Commit, which calls unpacker.Finish for the others.
 func (r *keyReader) NewUnpackTask(unpacker *batch.Unpacker) syncutil.Task {
-	return syncutil.Task{
-		Size:    unpacker.GetDecodedSize(),
-		Load:    func() { r.PrefetchBases(unpacker.ListBases()) },
-		Prepare: func() { unpacker.DecodeThrough(r.GetHead().Cursor, r.ReadBase) },
+	task := syncutil.Task{Size: unpacker.GetDecodedSize(), Prepare: func() { unpacker.DecodeThrough(r.GetHead().Cursor, r.ReadBase) }}
+	if unpacker.HasDeltas() {
+		task.Load = func() { r.PrefetchBases(unpacker.ListBases()) }
 	}
+	return task
 }
 
 // PrefetchBases is Prefetch for ReadBase. The device then reads all bases that are not in the page cache at once.

@@ -52,14 +52,10 @@ func (v *Voter) readBase(base *compression.Base, key []byte, version uint64) err
 }
 
 // submitAppend passes message to the core after the earlier ones in pipeline. Only then does it wait for a base, which may lie in those.
-// A batch without deltas needs no other goroutine.
 func (v *Voter) submitAppend(pipeline *syncutil.Pipeline, message *peerpb.VoterAppend) error {
 	unpacker := batch.NewUnpackerForRelay(message.Batch)
 	task := v.options.Store.NewUnpackTask(unpacker)
 	task.Commit = func() error { return v.receiveMessage(decodeAppend(message, unpacker, v.readBase)) }
-	if !unpacker.HasDeltas() {
-		return pipeline.RunOrSubmit(task)
-	}
 	return pipeline.Submit(task)
 }
 

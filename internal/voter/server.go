@@ -189,19 +189,13 @@ func (v *Voter) receiveForwardRequests(stream peerpb.Forwarding_ForwardServer, s
 		if len(request.ClusterId) == 0 {
 			return v.refuseFirstRelease(stream.Context())
 		}
-		task := v.newForwardTask(request, sender, self, isBulk)
-		if task.Load == nil {
-			err = pipeline.RunOrSubmit(task)
-		} else {
-			err = pipeline.Submit(task)
-		}
-		if err != nil {
+		if err := pipeline.Submit(v.newForwardTask(request, sender, self, isBulk)); err != nil {
 			return err
 		}
 	}
 }
 
-// newForwardTask returns the task that decodes and orders request. It has a Load only if request has deltas.
+// newForwardTask returns the task that decodes and orders request.
 func (v *Voter) newForwardTask(request *peerpb.ForwardRequest, sender *sequencer.Sender, self *forwardStream, isBulk bool) syncutil.Task {
 	var prepared sequencer.Request
 	var decodeErr error

@@ -50,13 +50,19 @@ func NewPipeline(ctx context.Context, maxSize, windowLength int) (*Pipeline, con
 }
 
 // Submit starts task on a goroutine of its own. It blocks while the pipeline is full, and returns the cause if that has ended.
+// A task without a Load runs on the caller's goroutine if no other is pending, which saves a wake-up.
 func (p *Pipeline) Submit(task Task) error {
+	oldest, previous := p.window[0], p.window[len(p.window)-1]
+	if task.Load == nil && p.pendingCount.Load() == 0 {
+		p.runTask(task, oldest, previous)
+		return context.Cause(p.ctx)
+	}
 	size := int64(min(max(task.Size, p.maxSize/minTaskSizeDivisor), p.maxSize))
 	if p.capacity.Acquire(p.ctx, size) != nil {
 		runOptional(task.Release)
 		return context.Cause(p.ctx)
 	}
-	oldest, previous, ended := p.window[0], p.window[len(p.window)-1], make(chan struct{})
+	ended := make(chan struct{})
 	p.window = append(p.window[1:], ended)
 	p.pendingCount.Add(1)
 	go func() {
@@ -66,16 +72,6 @@ func (p *Pipeline) Submit(task Task) error {
 		close(ended)
 	}()
 	return nil
-}
-
-// RunOrSubmit runs task on the caller's goroutine if no other is pending, which saves a wake-up. Otherwise it is Submit.
-func (p *Pipeline) RunOrSubmit(task Task) error {
-	if p.pendingCount.Load() > 0 {
-		return p.Submit(task)
-	}
-	previous := p.window[len(p.window)-1]
-	p.runTask(task, previous, previous)
-	return context.Cause(p.ctx)
 }
 
 func (p *Pipeline) runTask(task Task, oldest, previous <-chan struct{}) {

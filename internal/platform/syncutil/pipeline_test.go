@@ -54,6 +54,7 @@ func TestPipelineCommitsNothingAfterAnErrorAndReleasesEveryTask(t *testing.T) {
 	for index := range taskCount {
 		err = pipeline.Submit(Task{
 			Size:    1 + index%20, // Some exceed the whole pipeline.
+			Load:    func() {},
 			Release: func() { releaseCount.Add(1) },
 			Commit: func() error {
 				if commitCount++; index == failingIndex {
@@ -70,7 +71,7 @@ func TestPipelineCommitsNothingAfterAnErrorAndReleasesEveryTask(t *testing.T) {
 	require.EqualValues(t, taskCount, releaseCount.Load())
 }
 
-func TestRunOrSubmitOvertakesNoPendingTask(t *testing.T) {
+func TestTaskWithoutALoadRunsInlineUnlessAnotherIsPending(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pipeline, _ := NewPipeline(t.Context(), 10, 2)
 		var committed []string
@@ -80,10 +81,12 @@ func TestRunOrSubmitOvertakesNoPendingTask(t *testing.T) {
 				return nil
 			}}
 		}
-		require.NoError(t, pipeline.RunOrSubmit(newTask("inline", time.Second)))
+		require.NoError(t, pipeline.Submit(newTask("inline", time.Second)))
 		require.Equal(t, []string{"inline"}, committed)
-		require.NoError(t, pipeline.Submit(newTask("slow", time.Second)))
-		require.NoError(t, pipeline.RunOrSubmit(newTask("quick", 0)))
+		slow := newTask("slow", time.Second)
+		slow.Load = func() {}
+		require.NoError(t, pipeline.Submit(slow))
+		require.NoError(t, pipeline.Submit(newTask("quick", 0)))
 		require.NoError(t, pipeline.Close())
 		require.Equal(t, []string{"inline", "slow", "quick"}, committed)
 	})

@@ -35,8 +35,7 @@ func (d *delivery) addPushingCount(change int32) {
 }
 
 // deliverBatch starts to apply the batch at index, unless the store has it. It does not retain data.
-// isLast is true if no further batch has arrived with this one.
-func (d *delivery) deliverBatch(index uint64, data []byte, isLast bool) error {
+func (d *delivery) deliverBatch(index uint64, data []byte) error {
 	f, isNew := d.feed, d.beginBatch(index)
 	if d.isPushed {
 		f.recordPush(index)
@@ -54,9 +53,6 @@ func (d *delivery) deliverBatch(index uint64, data []byte, isLast bool) error {
 			return f.convertUnpackError(index, err)
 		}
 		return f.applyBatch(d.ctx, received, packedSize, arrivalTime)
-	}
-	if isLast && !unpacker.HasDeltas() {
-		return d.pipeline.RunOrSubmit(task)
 	}
 	return d.pipeline.Submit(task)
 }

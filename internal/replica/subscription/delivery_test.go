@@ -23,7 +23,7 @@ func (f *fixture) pauseApplies() (resume func()) {
 	return func() { close(resumed) }
 }
 
-// buildEdits returns a new document of size bytes, and then count edits. Each has the previous batch's value as its base.
+// buildEdits saves a new document of size bytes, and returns count edits of it. Each has the previous batch's value as its base.
 func (f *fixture) buildEdits(size, count int) (batches []batch.Batch) {
 	value := make([]byte, size)
 	_, _ = rand.Read(value) // It never fails.
@@ -31,7 +31,9 @@ func (f *fixture) buildEdits(size, count int) (batches []batch.Batch) {
 		batches = append(batches, f.journal.BuildBatch(batchtest.Write{Key: documentKey, Value: value, Base: f.journal.Records[documentKey]}))
 		value = append(slices.Clone(value), "edit"...)
 	}
-	return batches
+	require.NoError(f.t, f.parent.Apply(batches[0]))
+	synctest.Wait()
+	return batches[1:]
 }
 
 func (f *fixture) requireDocument() {
@@ -44,18 +46,17 @@ func TestDeliveryRunsAheadOfTheStoreByABoundedDecodedSize(t *testing.T) {
 	const size, editCount = 1<<20 - 1<<10, 40
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		resume, d, deliveredCount := f.pauseApplies(), f.feed.startDelivery(t.Context(), true), make(chan int, 1+editCount)
 		batches, result := f.buildEdits(size, editCount), make(chan error)
+		resume, d, delivered := f.pauseApplies(), f.feed.startDelivery(t.Context(), true), make(chan error, editCount)
 		go func() {
-			for i, b := range batches {
-				_ = d.deliverBatch(b.GetIndex(), b.Pack(), i > 0)
-				deliveredCount <- 1
+			for _, b := range batches {
+				delivered <- d.deliverBatch(b.GetIndex(), b.Pack())
 			}
 			result <- d.pipeline.Close()
 		}()
 		synctest.Wait()
-		require.Len(t, deliveredCount, 32)
-		require.EqualValues(t, 1, f.feed.Store.GetHead().Index)
+		require.Len(t, delivered, 32)
+		require.EqualValues(t, 2, f.feed.Store.GetHead().Index)
 		require.True(t, f.feed.IsBusy())
 		resume()
 		require.NoError(t, <-result)
@@ -64,17 +65,18 @@ func TestDeliveryRunsAheadOfTheStoreByABoundedDecodedSize(t *testing.T) {
 	})
 }
 
-func TestDuplicateTakesThePlaceOfABatchThatFailsInAnotherPipeline(t *testing.T) {
+func TestDuplicateReplacesABatchThatFailsInAnotherPipeline(t *testing.T) {
 	const corruptOffset = 3
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		resume, d, batches := f.pauseApplies(), f.feed.startDelivery(t.Context(), true), f.buildEdits(documentSize, 10)
+		batches := f.buildEdits(documentSize, 10)
+		resume, d := f.pauseApplies(), f.feed.startDelivery(t.Context(), true)
 		for i, b := range batches {
 			data := slices.Clone(b.Pack())
 			if i == corruptOffset {
 				data[len(data)-1]++
 			}
-			require.NoError(t, d.deliverBatch(b.GetIndex(), data, false))
+			require.NoError(t, d.deliverBatch(b.GetIndex(), data))
 			require.NoError(t, f.parent.Apply(b))
 		}
 		synctest.Wait()

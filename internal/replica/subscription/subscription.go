@@ -155,7 +155,7 @@ func (s *Subscription) deliverBatches(d *delivery, afterIndex uint64, batches []
 		if s.source.Region != s.feed.Region {
 			s.feed.remoteBytes.Add(uint64(len(data)))
 		}
-		if err := d.deliverBatch(index, data, offset == len(batches)-1); err != nil {
+		if err := d.deliverBatch(index, data); err != nil {
 			return err
 		}
 	}
