@@ -135,6 +135,9 @@ type sessionFeedback struct {
 	bulkEndTime time.Duration
 	requestTime time.Duration
 	feed        feedDelay
+	// hasOwnLag is true if the latest live request got a Receipt. importEndTime is idleTimeout after the latest request of an import.
+	hasOwnLag     bool
+	importEndTime time.Duration
 }
 
 // feedbackSet has an element for each session that forwards writes.
@@ -148,6 +151,9 @@ func (s feedbackSet) observeSubmission(submission *Submission, client identity.C
 	}
 	session.requestTime = now
 	session.feed.observeSubmission(submission, history, now)
+	if submission.isImport() {
+		session.importEndTime = now + idleTimeout
+	}
 	if submission.IsBulk {
 		session.bulkClient, session.bulkEndTime = client, now+idleTimeout
 		return
@@ -182,12 +188,17 @@ func (s feedbackSet) measureLoad(now time.Duration) writeLoad {
 
 // selectMeasurement returns the one at the upper quartile of the queue delays, so that
 // a few slow nodes slow nobody else (I10). It returns nil if there is none within idleTimeout.
+// Without an import, nodes with a lag of their own do not count at all.
 func (s feedbackSet) selectMeasurement(now time.Duration) *pathMeasurement {
+	hasImport := false
+	for _, session := range s {
+		hasImport = hasImport || now < session.importEndTime
+	}
 	var recent []pathMeasurement
 	for id, session := range s {
 		if now >= session.requestTime+sessionTimeout {
 			delete(s, id)
-		} else if path, isRecent := session.getMeasurement(now); isRecent {
+		} else if path, isRecent := session.getMeasurement(now); isRecent && (hasImport || !session.hasOwnLag) {
 			recent = append(recent, path)
 		}
 	}

@@ -36,11 +36,18 @@ type Submission struct {
 	trace     *messageTrace
 }
 
+func (s *Submission) hasLargeWrites() bool {
+	return s.Size > minImportWriteSize*max(len(s.GetWrites()), 1)
+}
+
+// isImport reports whether the request's client just waits if it is paced. Only such writes are paced for one slow node.
+func (s *Submission) isImport() bool { return s.IsBulk && (!s.GetIsOpenLoop() || s.hasLargeWrites()) }
+
 // flowController decides when the writer orders each request, so that a backlog waits in front of
 // the journal, where requests can pass each other, and not in it. It has three rules, and no I/O:
 //
 //  1. The bytes that are ordered and not yet applied stay within a window, which follows the quorum's throughput.
-//  2. Bulk writes are paced to the throughput of the paths to other clients' nodes, and of a region that falls behind.
+//  2. Bulk writes are paced to the throughput of the paths to other clients' nodes, and imports to that of a region that falls behind.
 //  3. While the voters' archives fall behind, all writes are throttled.
 //
 // Control requests (peerpb.ForwardRequest.IsControl) obey only the first, and take turns with the others.
@@ -111,7 +118,11 @@ func (f *flowController) enqueueSubmission(submission *Submission, now time.Dura
 	submission.arrivalTime = now
 	client := submission.GetWriteClient(0).Decode()
 	f.feedback.observeSubmission(submission, client, &f.history, now)
-	submission.needsReceipt = f.feedback[submission.Session].feed.isOwnLag(f.commonFeedDelay)
+	session := f.feedback[submission.Session]
+	submission.needsReceipt = session.feed.isOwnLag(f.commonFeedDelay)
+	if !submission.IsBulk { // A paced request has waited in its stream, which looks like a lag.
+		session.hasOwnLag = submission.needsReceipt
+	}
 	switch {
 	case submission.IsBulk:
 		f.bulk.PushItem(client, submission, submission.Size)
@@ -145,7 +156,15 @@ func (f *flowController) getBulkReadyTime() time.Duration {
 	if f.bulk.GetLength() == 0 {
 		return noDelay
 	}
-	return max(f.throttle.getReadyTime(bulkLane), f.regionPacer.readyTime, f.pacer.readyTime)
+	readyTime := max(f.throttle.getReadyTime(bulkLane), f.pacer.readyTime)
+	if f.isPacedForRegion(f.bulk.PeekItem()) {
+		return max(readyTime, f.regionPacer.readyTime)
+	}
+	return readyTime
+}
+
+func (f *flowController) isPacedForRegion(submission *Submission) bool {
+	return f.isRegionLimitingAll || submission.isImport()
 }
 
 // takeSubmission returns the request that the writer must order next, or nil if all must wait.
@@ -162,7 +181,7 @@ func (f *flowController) takeSubmission(now time.Duration) *Submission {
 		submission = f.control.PopItem()
 	case isBulkReady && (!isLiveReady || f.passingSize >= f.bulk.PeekItem().Size):
 		submission, lane, f.passingSize = f.bulk.PopItem(), bulkLane, 0
-		if f.hasOtherClients && submission.Size > minImportWriteSize*max(len(submission.GetWrites()), 1) {
+		if f.hasOtherClients && submission.hasLargeWrites() {
 			f.pacer.startImport(f.liveRate)
 		}
 		f.pacer.recordPaced(submission.Size, now)
@@ -175,7 +194,7 @@ func (f *flowController) takeSubmission(now time.Duration) *Submission {
 			f.passingSize += submission.Size
 		}
 	}
-	if submission.IsBulk || f.isRegionLimitingAll {
+	if f.isPacedForRegion(submission) {
 		f.regionPacer.recordPaced(submission.Size, now)
 	}
 	f.orderedSize += submission.Size

@@ -14,7 +14,8 @@ const (
 	reportSampleCount = 3
 	// regionLagMemory is how long writes stay paced after a region was behind.
 	regionLagMemory = 10 * time.Second
-	// A region keeps falling behind if its lag grows by minLagSlope of trendDuration. From maxLagSlope on,
+	// A region keeps falling behind if its lag grows by minLagSlope of trendDuration, or of half that lag if it is longer:
+	// a region that catches up after an outage loses ground at times. From maxLagSlope on,
 	// it takes under a quarter of the journal. It has then failed, and must not take the other regions with it.
 	trendDuration            = 600 * time.Millisecond
 	minLagSlope, maxLagSlope = 0.03, 0.75
@@ -129,7 +130,7 @@ func (s *regionState) updateQueue(now time.Duration) {
 		s.expiryTime = now + regionLagMemory
 	}
 	elapsed := s.best.endTime - s.trendStartTime
-	if s.trendStartTime != 0 && elapsed < trendDuration {
+	if s.trendStartTime != 0 && elapsed < max(trendDuration, s.trendStartLag/2) {
 		return
 	}
 	if slope := float64(lag-s.trendStartLag) / float64(elapsed); s.trendStartTime != 0 && !s.limitsAll && s.nodeCount > 1 && minLagSlope < slope && slope < maxLagSlope {

@@ -9,9 +9,9 @@
 The window also tolerated a queue of 5 s at that rate, and lost only half of its first 8 MiB in each such round trip.
 
 **Fix.** The writer charges only the writes that it has not ordered before. That alone left 5,821 of 7,328 writes unknown in simulation.
-So a window now tolerates at most 2 s, drops at once to what is in flight when it sees more, and can fall to 16 KiB. None is unknown then, also at the throttle's lowest rate.
-A cap of 1.5 s on the tolerated delay itself was tried first. It also changed when a light client's window grows, and delayed that client by 700 ms after its route became longer.
+So a window now tolerates at most 1.5 s, drops at once to what is in flight when it sees more, and can fall to 16 KiB. None is unknown then, also at the throttle's lowest rate.
+A cap on the tolerated delay itself was tried first. It also changed when a light client's window grows, and delayed that client by 700 ms after its route became longer.
 
-**Cost.** A window that has fallen to its minimum needs three more round trips to recover.
+**Cost.** The first writes of a threefold overload still take up to 13 s. A window that has fallen to its minimum needs three more round trips to recover.
 
 **Tests.** `sim.TestOverloadOfASlowThrottleLeavesNoWriteUnknown` and `sim.TestResendsTakeNoneOfTheThrottledRate`.

@@ -581,3 +581,6 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K982](K982-earlier-replica-registers-after-the-upgrade.md): a replica of 0.3.0 that starts after `admin upgrade` fails every confirmation
 - [K1008](K1008-clone-hides-its-original.md): a copy of a node hides its running original from confirmations
 - [K1009](K1009-upgrade-ignores-expired-nodes.md): `admin upgrade` succeeds beside an expired node that may run an earlier release
+- [K998](K998-step-beside-pauses-is-refused.md): a step to the peak is refused if a node pauses meanwhile
+- [K999](K999-slow-relay-prolongs-an-overload.md): one slow relay paces every region's ordinary writes
+- [K1000](K1000-returning-region-limits-all-writes.md): a region that catches up after an outage limits all writes

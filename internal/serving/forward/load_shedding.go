@@ -20,6 +20,8 @@ const (
 	growthFactor, minGrowthCount = 1.04, 3
 	// overloadTimeout is the time without a refusal that ends an overload.
 	overloadTimeout = 2 * time.Second
+	// A backlog is an import's once it has stayed between steadyFraction of its peak and that peak for steadyDuration, without a refusal.
+	steadyFraction, steadyDuration = 0.8, 500 * time.Millisecond
 )
 
 // ErrBacklog refuses a write that has waited too long for its turn.
@@ -30,7 +32,9 @@ var ErrBacklog = fmt.Errorf("%w: its clients offer more writes than the cluster 
 type overloadDetector struct {
 	// peakSize is the pending size at the last of growthCount increases. It is 0 without a backlog.
 	peakSize, growthCount int
-	endTime               time.Duration
+	peakTime, endTime     time.Duration
+	// isOpenLoop is as in peerpb.ForwardRequest.
+	isOpenLoop bool
 }
 
 // observeBacklog takes the state at one tick, and reports whether the node is overloaded.
@@ -39,10 +43,11 @@ func (d *overloadDetector) observeBacklog(hasBacklog bool, pendingSize int, now 
 	case !hasBacklog:
 		d.peakSize, d.growthCount = 0, 0
 	case d.peakSize == 0:
-		d.peakSize = pendingSize
+		d.peakSize, d.peakTime = pendingSize, now
 	case float64(pendingSize) > growthFactor*float64(d.peakSize):
-		d.peakSize, d.growthCount = pendingSize, d.growthCount+1
+		d.peakSize, d.peakTime, d.growthCount = pendingSize, now, d.growthCount+1
 	}
+	d.isOpenLoop = !hasBacklog || now < max(d.peakTime+steadyDuration, d.endTime) || float64(pendingSize) < steadyFraction*float64(d.peakSize)
 	return hasBacklog && (d.growthCount >= minGrowthCount || now < d.endTime)
 }
 

@@ -17,7 +17,7 @@ const (
 	referenceRate       = 50e6
 	referenceQueueDelay = 150 * time.Millisecond
 	// maxQueueDelay keeps the queue of a very slow path far below ResultTimeout.
-	maxQueueDelay = 2 * time.Second
+	maxQueueDelay = 1500 * time.Millisecond
 	// windowGain is the part of the way to its desired size that a window moves in one round trip.
 	windowGain = 0.5
 	// probeFraction of the bytes that the path holds without a queue stay in flight during a probe.
@@ -128,11 +128,15 @@ func (w *sendWindow) recordResult(pending *pendingRequest, path *pathState, now 
 		desiredSize = rate * (baseLatency + min(toleratedDelay, maxQueueDelay)).Seconds()
 		w.size = min(w.size, inFlightSize) // Halving the unused part would take many such round trips.
 	case !flight.isBacklogged && queueDelay < toleratedDelay/4:
-		desiredSize = max(2*inFlightSize, initialWindowSize)
+		// A distant node keeps room for a step to referenceRate.
+		desiredSize = max(2*inFlightSize, initialWindowSize, min(referenceRate*baseLatency.Seconds(), 2*initialWindowSize))
 	case !flight.isBacklogged && queueDelay < toleratedDelay:
 		desiredSize = 2 * inFlightSize // A load that the path carries keeps room for its bursts.
 	case queueDelay < toleratedDelay/4 || desiredSize > 3*inFlightSize:
 		desiredSize = 3 * inFlightSize // With windowGain, a full window doubles in each round trip.
+	}
+	if queueDelay > toleratedDelay/4 {
+		w.size = min(w.size, max(2*float64(flight.inFlightSize), initialWindowSize))
 	}
 	weight := min(float64(pending.size)/float64(flight.inFlightSize), 1)
 	w.size = max(w.size+windowGain*weight*(desiredSize-w.size), minWindowSize)

@@ -160,6 +160,9 @@ func (s *Session) submitPending(pending *pendingRequest, now time.Duration) uint
 	s.windows[controlClass].resetIfIdle(initialWindowSize, now)
 	s.windows[bulkClass].resetIfIdle(min(s.windows[liveClass].size, initialWindowSize), now)
 	pending.class = s.selectWriteClass(pending, s.pendingSizes[pending.getSizeAccount()]+pending.size, now)
+	if bulk := &s.windows[bulkClass]; pending.class == bulkClass && bulk.pendingSize == 0 && pending.size <= maxSmallWriteSize {
+		bulk.size = max(bulk.size, s.windows[liveClass].size) // The client's whole rate moves to this window.
+	}
 	s.addPendingSize(pending, pending.size)
 	s.enqueueRequest(pending)
 	return pending.write.Sequence
@@ -236,7 +239,7 @@ func (s *Session) takeClassMessage(class writeClass, now time.Duration) *peerpb.
 	s.sendTimes[class] = now
 	message := s.newMessage(writes)
 	message.SetClients(clients)
-	message.TraceParents = traceParents
+	message.TraceParents, message.IsOpenLoop = traceParents, class == bulkClass && s.overload.isOpenLoop
 	return message
 }
 

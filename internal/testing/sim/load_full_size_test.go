@@ -39,3 +39,80 @@ func TestPeakIsNotRefusedAfterAStall(t *testing.T) {
 		})
 	}
 }
+
+// startRandomPauses pauses process for 50 ms to maxDuration, about every meanInterval.
+func (c *loadCluster) startRandomPauses(process *pausableProcess, maxDuration, meanInterval time.Duration) {
+	const minDuration = 50 * time.Millisecond
+	c.scheduleEvent(time.Duration(c.random.ExpFloat64()*float64(meanInterval)), func() {
+		duration := minDuration + time.Duration(c.random.Int64N(int64(maxDuration-minDuration)))
+		c.pauseProcess(process, duration)
+		c.scheduleEvent(duration, func() { c.startRandomPauses(process, maxDuration, meanInterval) })
+	})
+}
+
+// K998. Hosts withhold cores a sixth of the time, so clients' writes change between live and bulk.
+func TestStepToThePeakIsNotRefusedBetweenRandomPauses(t *testing.T) {
+	const skippedDrawCount, meanInterval = 19, 1500 * time.Millisecond
+	c := startLoadCluster(t, 2*fullSizeRate)
+	for range skippedDrawCount { // This selects pauses that need both the larger idle window and its transfer to the bulk class.
+		c.random.Uint64()
+	}
+	c.gateways[5].link.delay, c.gateways[4].region = 125*time.Millisecond, c.gateways[5].region
+	clients := c.startRegionClients(4*recordSize, fullSizeRate/100)
+	c.runFor(time.Second)
+	clients.setRate(fullSizeRate)
+	for _, g := range c.gateways {
+		c.startRandomPauses(&g.process, 500*time.Millisecond, meanInterval)
+	}
+	c.startRandomPauses(&c.voters[0].process, 200*time.Millisecond, meanInterval)
+	c.startRandomPauses(&c.voters[1].process, 500*time.Millisecond, meanInterval)
+	require.Zero(t, c.measureClients(clients, 5*time.Second).refusedCount)
+}
+
+// K1000. Both nodes of the region lose ground for a second at times, as with a cold page cache.
+func TestRegionThatReturnsSlowsNoOtherRegion(t *testing.T) {
+	const rate = 60e6
+	c := startLoadCluster(t, 4*rate)
+	c.gateways[4].region = c.gateways[5].region
+	var clients openClients
+	for _, g := range c.gateways[:4] {
+		clients = append(clients, c.startOpenClient(g, g.region, 4*recordSize, rate/4))
+	}
+	c.runFor(time.Second)
+	for _, g := range c.gateways[4:] {
+		g.link.idleTime = c.now + 10*time.Second
+	}
+	// A link takes its rate when a batch is sent, so this shapes the later catch-up.
+	for range 4 {
+		for _, speed := range []float64{2, 2, 2, 0.6} {
+			c.gateways[4].link.rate, c.gateways[5].link.rate = speed*rate, speed*rate
+			c.runFor(time.Second)
+		}
+	}
+	c.gateways[4].link.rate, c.gateways[5].link.rate = 2*rate, 2*rate
+	summary := c.measureClients(clients, 8*time.Second)
+	require.Zero(t, summary.refusedCount)
+	require.Less(t, summary.p99, maxHealthyP99)
+}
+
+// K999. An overload makes every client's writes bulk. Meanwhile two relays in different regions have begun to apply only part of the journal.
+func TestSlowRelaysProlongNoOverload(t *testing.T) {
+	const rate = fullSizeRate / 2
+	c := startLoadCluster(t, 2*rate)
+	var clients openClients
+	for _, g := range c.gateways[2:] {
+		clients = append(clients, c.startOpenClient(g, g.region, 4*recordSize, rate/4))
+	}
+	c.setQuorumRate(rate / 2)
+	c.gateways[0].link.rate, c.gateways[1].link.rate = rate/4, rate/4
+	for _, g := range c.gateways[:2] {
+		c.startOpenClient(g, g.region, 1000, 100e3)
+	}
+	c.runFor(3 * time.Second)
+	c.setQuorumRate(2 * rate)
+	before := c.measureClients(clients, 2*time.Second)
+	require.Positive(t, before.refusedCount)
+	after := c.measureClients(clients, 3*time.Second)
+	require.Equal(t, before.refusedCount, after.refusedCount)
+	require.Less(t, after.p99, maxHealthyP99)
+}

@@ -102,7 +102,9 @@ type ForwardRequest struct {
 	// If set, this is the only field: a whole ForwardRequest as a compressed message.
 	Packed []byte `protobuf:"bytes,15,opt,name=packed,proto3" json:"packed,omitempty"`
 	// The W3C traceparent of each write that is sampled for tracing, at most MaxTraceParentCount.
-	TraceParents  []string `protobuf:"bytes,20,rep,name=trace_parents,json=traceParents,proto3" json:"trace_parents,omitempty"`
+	TraceParents []string `protobuf:"bytes,20,rep,name=trace_parents,json=traceParents,proto3" json:"trace_parents,omitempty"`
+	// Set on bulk writes whose clients do not wait for results, unlike an import. If the writer slowed them, their node would have to refuse some.
+	IsOpenLoop    bool `protobuf:"varint,21,opt,name=is_open_loop,json=isOpenLoop,proto3" json:"is_open_loop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +214,13 @@ func (x *ForwardRequest) GetTraceParents() []string {
 		return x.TraceParents
 	}
 	return nil
+}
+
+func (x *ForwardRequest) GetIsOpenLoop() bool {
+	if x != nil {
+		return x.IsOpenLoop
+	}
+	return false
 }
 
 // Client is an identity.Client.
@@ -1051,7 +1060,7 @@ var File_internal_transport_peerpb_forward_proto protoreflect.FileDescriptor
 
 const file_internal_transport_peerpb_forward_proto_rawDesc = "" +
 	"\n" +
-	"'internal/transport/peerpb/forward.proto\x12\x10tidemark.peer.v1\x1a\x1cinternal/model/txn/txn.proto\x1a(internal/transport/peerpb/security.proto\"\xb7\x03\n" +
+	"'internal/transport/peerpb/forward.proto\x12\x10tidemark.peer.v1\x1a\x1cinternal/model/txn/txn.proto\x1a(internal/transport/peerpb/security.proto\"\xd9\x03\n" +
 	"\x0eForwardRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12#\n" +
@@ -1064,7 +1073,9 @@ const file_internal_transport_peerpb_forward_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x0e \x01(\fR\tclusterId\x12\x16\n" +
 	"\x06packed\x18\x0f \x01(\fR\x06packed\x12#\n" +
-	"\rtrace_parents\x18\x14 \x03(\tR\ftraceParents\"\x91\x01\n" +
+	"\rtrace_parents\x18\x14 \x03(\tR\ftraceParents\x12 \n" +
+	"\fis_open_loop\x18\x15 \x01(\bR\n" +
+	"isOpenLoop\"\x91\x01\n" +
 	"\x06Client\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12 \n" +

@@ -51,6 +51,18 @@ func (m *ForwardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsOpenLoop {
+		i--
+		if m.IsOpenLoop {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if len(m.TraceParents) > 0 {
 		for iNdEx := len(m.TraceParents) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.TraceParents[iNdEx])
@@ -963,6 +975,9 @@ func (m *ForwardRequest) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.IsOpenLoop {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1670,6 +1685,26 @@ func (m *ForwardRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TraceParents = append(m.TraceParents, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOpenLoop", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOpenLoop = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
