@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,6 +30,10 @@ const (
 	followInterval     = 50 * time.Millisecond
 	errorRetryInterval = 10 * time.Second
 	followSize         = 1 << 20
+	// backlogPerSegment is 8 MiB in the unit of store.Store.GetBacklog.
+	backlogPerSegment = 1.0 / 512
+	// segmentsPerWorker of backlog add a goroutine that prepares batches. An archive that keeps up takes no second core.
+	segmentsPerWorker = 2
 
 	// A file ends at these bounds, or at a share of the retention if that is less. A query
 	// reads two blocks of each file, and the index of the newest file is in memory.
@@ -173,6 +178,7 @@ func (a *Archive) Maintain() (more bool, err error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	more, err = a.advanceArchive()
+	a.directory.SetSiblingBacklog(a.measureBacklogLength())
 	pinnedCursor := a.getDurableCursor()
 	a.failure = err
 	if err != nil {
@@ -182,6 +188,11 @@ func (a *Archive) Maintain() (more bool, err error) {
 	a.publishContents()
 	a.options.Store.PinUnarchived(pinnedCursor)
 	return more, err
+}
+
+// measureBacklogLength returns the size of the batches after cursor, in segments.
+func (a *Archive) measureBacklogLength() int {
+	return int(a.options.Store.GetBacklog(a.cursor) / backlogPerSegment)
 }
 
 // getDurableCursor returns the cursor at which a restart would continue.
@@ -255,23 +266,22 @@ func (a *Archive) followStore(head *store.Head) error {
 	if err != nil {
 		return err
 	}
-	batches, err := a.options.Store.ReadBatches(index, followSize)
-	for _, b := range batches {
-		if b.GetPosition().Cursor <= a.cursor {
-			continue
-		}
-		if err := a.beginFile(head); err != nil {
-			return err
-		}
+	workerCount := min(1+a.measureBacklogLength()/segmentsPerWorker, a.options.Store.GetWorkerCount())
+	batches, err := a.options.Store.ReadBatches(index, workerCount*followSize)
+	batches = slices.DeleteFunc(batches, func(b batch.Batch) bool { return b.GetPosition().Cursor <= max(a.cursor, b.GetPreviousCursor()) })
+	if len(batches) == 0 {
+		return err
+	}
+	if err := a.beginFile(head); err != nil {
+		return err
+	}
+	return a.builder.visitPrepared(batches, workerCount, func(b *preparedBatch) (more bool, err error) {
 		if err := a.builder.appendBatch(b, cmp.Or(a.options.LastCursor, b.GetPosition().Cursor)); err != nil {
-			return err
+			return false, err
 		}
 		a.cursor = a.builder.LastCursor
-		if a.builder.isFull() || a.cursor == a.options.LastCursor {
-			break
-		}
-	}
-	return err
+		return !a.builder.isFull() && a.cursor != a.options.LastCursor, nil
+	})
 }
 
 // beginFile does nothing if a file is unfinished.
@@ -291,7 +301,7 @@ func (a *Archive) beginFile(head *store.Head) error {
 			Span: Span{a.cursor, a.cursor}, priorMaxTime: a.options.Store.GetMaxChangeTime(a.cursor),
 		},
 		saved: a.options.Store.Reader, writer: writer, referenceCursor: a.getReferenceCursor(head),
-		deltas: map[revisionKey]batch.Delta{}, bases: map[revisionKey]chainedValue{},
+		bases:    map[revisionKey]chainedValue{},
 		fullSize: getFullFileSize(a.maxSize), copyLimit: a.getCopyLimit(), enforceLimits: a.enforceLimitsInTransaction, purgeCursor: a.purgeCursor,
 	}
 	return nil

@@ -47,9 +47,10 @@ type fileBuilder struct {
 	// appendedSize is the length of entries through LastCursor. Later ones belong to a call of appendBatch in progress.
 	appendedSize int
 	replaced     [store.PrefetchLength]replacedRecord
-	// deltas has those of the current batch, and bases the file's large values.
-	deltas map[revisionKey]batch.Delta
-	bases  map[revisionKey]chainedValue
+	// current is the batch of the call of appendBatch in progress.
+	current *preparedBatch
+	// bases has the file's large values.
+	bases map[revisionKey]chainedValue
 }
 
 // replacedRecord is the state of a key before a change.
@@ -62,12 +63,11 @@ type replacedRecord struct {
 }
 
 // appendBatch adds the transactions of b after LastCursor and through endCursor: one, and more until the file is full. After an error it has added none.
-func (f *fileBuilder) appendBatch(b batch.Batch, endCursor uint64) error {
+func (f *fileBuilder) appendBatch(b *preparedBatch, endCursor uint64) error {
 	entryCount, unixNanoseconds := len(f.entryOffsets), EncodeTime(b.GetTime())
-	if err := f.loadDeltas(b); err != nil {
-		return err
-	}
-	changes := b.GetChangeSet().Changes
+	f.current = b
+	defer func() { f.current = nil }()
+	changes := b.changes.Changes
 	lastCursor, err := f.appendChanges(changes[batch.CountChangesThrough(changes, f.LastCursor):batch.CountChangesThrough(changes, endCursor)], unixNanoseconds)
 	if err != nil {
 		f.entries, f.entryOffsets = f.entries[:f.appendedSize], f.entryOffsets[:entryCount]
@@ -120,7 +120,12 @@ func (f *fileBuilder) readReplacedRecords(group []batch.SavedChange, openCursor 
 			return err
 		}
 		record.needsCopy = record.Exists() && record.Version <= f.referenceCursor && (group[i].Cursor != openCursor || !f.exceedsCopyLimit())
-		if record.needsCopy {
+		if !record.needsCopy {
+			continue
+		}
+		if value, isPrepared := f.current.values[revisionKey{string(group[i].Key), record.Version}]; isPrepared {
+			record.value, record.err = value, nil
+		} else {
 			readIndexes = append(readIndexes, i)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/compression"
 	"github.com/dosmark/tidemark/internal/model/delta"
 	"github.com/dosmark/tidemark/internal/model/kv"
@@ -40,30 +39,27 @@ type chainedValue struct {
 	chainLength int
 }
 
-// loadDeltas makes the deltas of b, if the store still has them, available to encodeValue.
-func (f *fileBuilder) loadDeltas(b batch.Batch) error {
-	clear(f.deltas)
-	packed := f.saved.GetPackedDeltas(b.GetIndex())
-	if packed == nil {
-		return nil
-	}
-	return batch.VisitDeltas(packed, func(mutation *batch.Mutation, encoded batch.Delta) {
-		f.deltas[revisionKey{string(mutation.Key), mutation.Version}] = encoded
-	})
-}
-
 // encodeValue returns the smallest form of value, which is that of e, and the length of its chain.
 func (f *fileBuilder) encodeValue(e *entry, value compression.StoredValue) (stored []byte, chainLength int, err error) {
 	if stored, chainLength = f.encodeDelta(e); stored != nil && len(stored) < len(value.Data) {
 		return stored, chainLength, nil
 	}
-	stored, err = f.saved.GetHead().Dictionaries.NormalizeValue(value)
+	if prepared, isPrepared := f.current.values[revisionKey{string(e.key), e.Cursor}]; isPrepared {
+		return prepared.Data, 0, nil
+	}
+	stored, err = f.normalizeValue(value)
 	return stored, 0, err
+}
+
+// normalizeValue returns a form of value without a dictionary or an origin.
+func (f *fileBuilder) normalizeValue(value compression.StoredValue) (stored []byte, err error) {
+	stored, err = f.saved.GetHead().Dictionaries.NormalizeValue(value)
+	return stored, err
 }
 
 // encodeDelta returns nil unless the value of e arrived as a delta whose base is in the file.
 func (f *fileBuilder) encodeDelta(e *entry) (stored []byte, chainLength int) {
-	encoded, hasDelta := f.deltas[revisionKey{string(e.key), e.Cursor}]
+	encoded, hasDelta := f.current.deltas[revisionKey{string(e.key), e.Cursor}]
 	if !hasDelta {
 		return nil, 0
 	}
