@@ -78,8 +78,11 @@ class Cluster:
         for name in self.processes:
             self.send_request(name, "PUT", "/faults/reload")
 
+    def get_plan_path(self, name: str) -> Path:
+        return self.directory / "plan.json"
+
     def start_voter(self, name: str, binary: str = "") -> None:
-        command = [binary or self.binary, "voter", "--config", f"{self.directory}/{name}.toml", "--fault-control", f"{self.directory}/plan.json"]
+        command = [binary or self.binary, "voter", "--config", f"{self.directory}/{name}.toml", "--fault-control", str(self.get_plan_path(name))]
         with (self.directory / f"{name}.log").open("a") as log_file:
             self.processes[name] = subprocess.Popen(command, stdout=log_file, stderr=log_file)
 
@@ -113,8 +116,8 @@ class Cluster:
 class Load:
     """Puts random values through random voters, and records the hash of each that is saved."""
 
-    def __init__(self, cluster: Cluster) -> None:
-        self.cluster, self.endpoints, self.is_stopped = cluster, list(OLD_VOTERS), False
+    def __init__(self, cluster: Cluster, value_sizes: range = range(100, 4000)) -> None:
+        self.cluster, self.endpoints, self.is_stopped, self.value_sizes = cluster, list(OLD_VOTERS), False, value_sizes
         self.saved: dict[int, tuple[str, bytes]] = {}
         self.threads = [threading.Thread(target=self.run_client, args=(random.Random(seed),), daemon=True) for seed in range(16)]
 
@@ -128,7 +131,7 @@ class Load:
 
     def run_client(self, generator: random.Random) -> None:
         while not self.is_stopped:
-            self.put_value(generator, generator.randrange(100, 4000))
+            self.put_value(generator, generator.choice(self.value_sizes))
 
     def count_missing_changes(self, name: str) -> int:
         missing, query = dict(self.saved), {"key": "load/", "prefix": "true"}

@@ -165,6 +165,9 @@ func buildTimeoutAdvice(view *peerpb.ListVotersResponse) string {
 	if isJoint {
 		return "it is in the joint stage, which cannot be abandoned; make sure that a majority of the old voters and of the new voters run, and repeat the command to wait for it"
 	}
+	if slices.ContainsFunc(view.Voters, isLeavingWithUniqueHistory) && !slices.ContainsFunc(view.Voters, (*peerpb.VoterSlot).GetCopiesHistory) {
+		return "give a remaining voter as much disk space and the same [history] settings, add --abandon-history to lose the oldest history, or abandon the change with remove-voter or set-voters"
+	}
 	if slices.ContainsFunc(view.Voters, hasIncompleteHistory) {
 		return "repeat the command to wait for the copy of the history, add --abandon-history to lose what is not copied, or abandon the change with remove-voter or set-voters"
 	}
@@ -182,7 +185,11 @@ func describeTransitions(view *peerpb.ListVotersResponse) string {
 }
 
 func hasIncompleteHistory(slot *peerpb.VoterSlot) bool {
-	return slot.CopiesHistory || slot.LacksHistorySpace
+	return slot.CopiesHistory || slot.LacksHistorySpace || slot.HasUniqueHistory
+}
+
+func isLeavingWithUniqueHistory(slot *peerpb.VoterSlot) bool {
+	return slot.HasUniqueHistory && batch.Transition(slot.Transition) == batch.TransitionLeaving
 }
 
 func describeVoterState(slot *peerpb.VoterSlot) string {
@@ -196,17 +203,21 @@ func describeVoterState(slot *peerpb.VoterSlot) string {
 	if slot.LacksHistorySpace {
 		parts = append(parts, "lacks space for history")
 	}
+	if slot.HasUniqueHistory {
+		parts = append(parts, "has history that the others lack")
+	}
 	return strings.Join(parts, ", ")
 }
 
 func isWaitingForRunningLearners(view *peerpb.ListVotersResponse) (isWaiting bool) {
+	lacksHistory := slices.ContainsFunc(view.Voters, (*peerpb.VoterSlot).GetLacksHistorySpace) || slices.ContainsFunc(view.Voters, isLeavingWithUniqueHistory)
 	for _, slot := range view.Voters {
 		if batch.Transition(slot.Transition) != batch.TransitionLearner {
 			continue
 		}
 		switch consensus.VoterState(slot.State) {
 		case consensus.StateCatchingUp, consensus.StateJoining, consensus.StateAdmitted:
-			isWaiting = isWaiting || slot.CopiesHistory && !slot.LacksHistorySpace || !slices.ContainsFunc(view.Voters, (*peerpb.VoterSlot).GetLacksHistorySpace)
+			isWaiting = isWaiting || slot.CopiesHistory && !slot.LacksHistorySpace || !lacksHistory
 		default:
 			return false
 		}

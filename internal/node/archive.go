@@ -28,7 +28,7 @@ func (n *Node) runArchive(ctx context.Context) {
 // reportArchiveState tells the other voters what the archive lacks, so that the writer retires no disk too early.
 func (n *Node) reportArchiveState() {
 	stats := n.archive.GetStats()
-	n.voter.SetArchiveState(stats.HasPendingCopy, stats.HasUnfitOffer, stats.HasAllOffers, stats.AwaitsFirstListing)
+	n.voter.SetArchiveState(stats.HasPendingCopy, stats.HasUnfitOffer, stats.Coverage)
 }
 
 func (n *Node) checkHistoryCopies() error { return n.archive.GetStats().CheckCopies() }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/coverage"
 	"github.com/dosmark/tidemark/internal/model/flowlimit"
 	"github.com/dosmark/tidemark/internal/model/identity"
 	"github.com/dosmark/tidemark/internal/node/monitoring"
@@ -39,7 +40,7 @@ type VoterRole interface {
 	RegisterAdmin(server grpc.ServiceRegistrar)
 	// SaveCommand is that of admin.Server.
 	SaveCommand(ctx context.Context, header *peerpb.CommandHeader, update *peerpb.StateUpdate) (isRepeat bool, err error)
-	SetArchiveState(copiesHistory, lacksHistorySpace, hasAllHistory, awaitsHistoryListing bool)
+	SetArchiveState(copiesHistory, lacksHistorySpace bool, summary coverage.Summary)
 	// IsPromoted reports whether the voter counts toward the quorum.
 	IsPromoted() bool
 	GetIncarnation() batch.Incarnation

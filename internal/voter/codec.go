@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/coverage"
 	"github.com/dosmark/tidemark/internal/model/wire"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
@@ -41,7 +42,7 @@ func encodeReport(report *consensus.Report) *peerpb.VoterReport {
 		DiskLatencyNs: int64(report.DiskLatency), Isolated: report.Isolated, RetiredVoter: report.RetiredVoter,
 		WriterName: report.Writer.Name, WriterAddress: report.Writer.Address, ArrivalCount: report.ArrivalCount,
 		NeedsWriter: report.NeedsWriter, LacksRequests: report.LacksRequests, CopiesHistory: report.CopiesHistory, LacksHistorySpace: report.LacksHistorySpace,
-		HasAllHistory: report.HasAllHistory, AwaitsHistoryListing: report.AwaitsHistoryListing,
+		HeldHistory: peerpb.EncodeHistoryExtent(report.HistoryCoverage.Held), RequiredHistory: peerpb.EncodeHistoryExtent(report.HistoryCoverage.Required),
 		AckHash: ackHash, ForkEpoch: report.ForkEpoch, Branch: []byte(report.Branch),
 		EchoProvenTimestampNs: int64(report.Echo.ProvenTimestamp), ChosenVoter: report.ChosenVoter, HasLateAcks: report.HasLateAcks,
 	}
@@ -83,7 +84,8 @@ func decodeReport(m *peerpb.VoterReport) (consensus.Message, error) {
 			Slow: m.SlowDisk, Stalled: m.Stalled, CatchingUp: m.CatchingUp, Stopping: m.Stopping, Isolated: m.Isolated,
 			NeedsWriter: m.NeedsWriter, LacksRequests: m.LacksRequests,
 			ArchiveState: consensus.ArchiveState{
-				CopiesHistory: m.CopiesHistory, LacksHistorySpace: m.LacksHistorySpace, HasAllHistory: m.HasAllHistory, AwaitsHistoryListing: m.AwaitsHistoryListing,
+				CopiesHistory: m.CopiesHistory, LacksHistorySpace: m.LacksHistorySpace,
+				HistoryCoverage: coverage.Summary{Held: peerpb.DecodeHistoryExtent(m.HeldHistory), Required: peerpb.DecodeHistoryExtent(m.RequiredHistory)},
 			},
 		},
 		Handover: consensus.Handover{

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/coverage"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
 )
@@ -36,12 +37,16 @@ func (v *Voter) ChangeVoters(clusterName string, change consensus.VoterChange, e
 }
 
 // SetArchiveState sets consensus.Health.ArchiveState.
-func (v *Voter) SetArchiveState(copiesHistory, lacksHistorySpace, hasAllHistory, awaitsHistoryListing bool) {
+func (v *Voter) SetArchiveState(copiesHistory, lacksHistorySpace bool, summary coverage.Summary) {
 	v.lock.Run(func() {
-		v.core.machine.SetArchiveState(consensus.ArchiveState{
-			CopiesHistory: copiesHistory, LacksHistorySpace: lacksHistorySpace, HasAllHistory: hasAllHistory, AwaitsHistoryListing: awaitsHistoryListing,
-		})
+		v.core.machine.SetArchiveState(consensus.ArchiveState{CopiesHistory: copiesHistory, LacksHistorySpace: lacksHistorySpace, HistoryCoverage: summary})
 	})
+}
+
+// ListUniqueHistoryHolders calls consensus.StateMachine.ListUniqueHistoryHolders.
+func (v *Voter) ListUniqueHistoryHolders() (names []string) {
+	v.lock.Run(func() { names = v.core.machine.ListUniqueHistoryHolders() })
+	return names
 }
 
 // ListConfigurationWarnings compares the configured voters with the journal's, unless this voter is stale or a change is in progress.

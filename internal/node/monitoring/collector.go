@@ -60,6 +60,7 @@ func (s Sources) Collect(metrics chan<- prometheus.Metric) {
 		output.addGauge("archive_gap_cursors", "Cursors within the retention that no reachable voter has archived.", float64(stats.CountGapCursors()))
 		output.addGauge("archive_pending_cursors", "Cursors whose history this voter has yet to copy from the others.", float64(stats.PendingCursorCount))
 		output.addFlag("archive_lacks_space", "1 if this voter keeps less history than is configured, because its disk is too small.", stats.LacksSpace)
+		output.addFlag("archive_limited_by_bytes", "1 if this voter drops history before its duration ends, because of bytes under [history].", stats.IsLimitedByMaxBytes)
 		output.addCounter("archive_evicted_cursors_total", "Cursors whose history this voter has dropped early, because its disk was too small.", int64(stats.EvictedCursorCount))
 		output.addGauge("archive_truncated_cursor", "Cursor of the newest change that revert may not undo whole, because it replaced too much; 0 if there is none.", float64(stats.TruncatedCursor))
 		output.addGauge("archive_damaged_files", "History files of this voter that wait for a repair.", float64(stats.DamagedFileCount))

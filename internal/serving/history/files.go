@@ -33,7 +33,7 @@ func (s *Server) ListFiles(ctx context.Context, request *peerpb.ListHistoryFiles
 	listing, err := s.archive.ListFiles(ctx, spans)
 	encoded := &peerpb.HistoryListing{
 		PurgeCursor: listing.PurgeCursor, StartCursor: listing.StartCursor, Pending: encodeSpan(listing.Pending), Backlog: listing.Backlog, IsArchiving: listing.IsArchiving,
-		IsComplete: listing.IsComplete,
+		IsComplete: listing.IsComplete, Required: peerpb.EncodeHistoryExtent(listing.Required),
 	}
 	for _, file := range listing.Files {
 		encoded.Files = append(encoded.Files, &peerpb.ListedHistoryFile{Footer: file.Footer, IsDamaged: file.IsDamaged})
@@ -93,7 +93,7 @@ func (r remoteArchive) ListFiles(ctx context.Context, spans []archive.Span) (arc
 	}
 	listing := archive.Listing{
 		PurgeCursor: encoded.PurgeCursor, StartCursor: encoded.StartCursor, Pending: decodeSpan(encoded.Pending), Backlog: encoded.Backlog, IsArchiving: encoded.IsArchiving,
-		IsComplete: encoded.IsComplete,
+		IsComplete: encoded.IsComplete, Required: peerpb.DecodeHistoryExtent(encoded.Required),
 	}
 	for _, file := range encoded.Files {
 		listing.Files = append(listing.Files, archive.ListedFile{Footer: file.Footer, IsDamaged: file.IsDamaged})

@@ -86,6 +86,8 @@ type state struct {
 	// isShortOfSpace is true until recopyUptime if the free space was the cause. shortageSize is maxSize at that removal.
 	isShortOfSpace bool
 	shortageSize   int64
+	// Until oversizeUptime, the archive lacks an unexpired file because of MaxBytes.
+	oversizeUptime time.Duration
 	// These are as in Stats.
 	failure      error
 	failureCount int
@@ -103,6 +105,7 @@ type contents struct {
 	// unfinished is nil, or the file that has unfinishedEntries.
 	unfinished        *summary
 	unfinishedEntries []byte
+	unfinishedSize    int64
 	durableCursor     uint64
 }
 
@@ -110,6 +113,8 @@ type contents struct {
 type Archive struct {
 	options   Options
 	directory *segment.Directory
+	// hadFiles is true if Open found any file, and the archive is enabled.
+	hadFiles  bool
 	published atomic.Pointer[contents]
 	changed   syncutil.Signal
 	// requestedCursor is the newest cursor of an unfinished file that another voter has asked for.
@@ -137,7 +142,7 @@ func Open(options Options) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &Archive{options: options, directory: directory, unloaded: names}
+	a := &Archive{options: options, directory: directory, unloaded: names, hadFiles: len(names) > 0 && options.MaxBytes > 0}
 	a.expiredCursor, a.startCursor = batch.Genesis.Cursor, options.Store.GetHead().TrimCursor
 	a.isNew, a.awaitsValues = len(names) == 0 && options.Store.GetHead().Index == 0, true
 	a.published.Store(&contents{})
@@ -232,6 +237,9 @@ func (a *Archive) advanceArchive() (more bool, err error) {
 			a.recordEviction(Span{a.cursor, head.Cursor}, head)
 		}
 		a.cursor, a.startCursor, a.gaps = head.Cursor, head.Cursor, nil
+		if a.isNew && a.options.MaxBytes > 0 {
+			return false, a.writeStartMarker(startMarker{isNew: true})
+		}
 		return false, a.removeStartMarker()
 	}
 	if err := a.saveStartMarker(); err != nil {
@@ -354,13 +362,18 @@ func (a *Archive) discardFile() {
 }
 
 func (a *Archive) publishContents() {
+	a.published.Store(a.buildContents())
+	a.changed.Broadcast()
+}
+
+func (a *Archive) buildContents() *contents {
 	next := &contents{state: a.state, durableCursor: a.getDurableCursor()}
 	if a.maxSize <= 0 {
 		next.startCursor = 0 // This voter says nothing about the others' retention.
 	}
 	if a.builder != nil && a.builder.appendedSize > 0 {
 		next.unfinished, next.unfinishedEntries = new(a.builder.summary), a.builder.entries[:a.builder.appendedSize]
+		next.unfinishedSize = a.builder.getCurrentSize()
 	}
-	a.published.Store(next)
-	a.changed.Broadcast()
+	return next
 }

@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/dosmark/tidemark/internal/model/coverage"
 	"github.com/dosmark/tidemark/internal/store"
 )
 
@@ -15,14 +17,10 @@ type completeness struct {
 	awaited spanSet
 	// hasUnfitOffer is true if another voter has a missing file for which only the disk space is too small.
 	hasUnfitOffer bool
-	// hasExcludedOffer is true if another voter has a missing file that the disk space or MaxBytes excludes.
-	hasExcludedOffer bool
-	// hasListedSources is true after this process's first round of listings, and hasSettledListing after the first
-	// that every voter or a complete one has answered. Until then uncopiable may hide an unfit offer from before the start.
-	hasListedSources, hasSettledListing bool
-	// lacksMostHistory is true if one voter's unfit files exceed half of maxSize. Archives on equal disks differ by less.
-	lacksMostHistory bool
-	// isNew is true from the start on an empty disk until the first round that leaves nothing to copy, and no lacksMostHistory.
+	// uncovered is zero, or the oldest extent that another voter required when it last answered, and this archive does not cover.
+	uncovered coverage.Extent
+	// isNew is true from the start on an empty disk until the first round that leaves nothing to copy, and no isDiskTooSmall.
+	// The start marker keeps it.
 	isNew bool
 	// Changes through valuesCursor may have replaced values that the store had not copied. It is unknown while awaitsValues.
 	valuesCursor uint64
@@ -94,17 +92,14 @@ func (a *Archive) recordListings(requested spanSet, listings []*Listing, offered
 		}
 	}
 	if len(listings) > 0 && a.silentSourceCount == 0 {
-		awaited, a.hasUnfitOffer, a.lacksMostHistory, settledCursor = nil, false, false, head.Cursor
-		a.hasExcludedOffer = false
+		awaited, a.hasUnfitOffer, a.uncovered, settledCursor = nil, false, coverage.Extent{}, head.Cursor
 	}
-	a.hasListedSources, a.hasSettledListing = a.hasListedSources || len(listings) > 0, a.hasSettledListing || settledCursor > 0
 	for _, listing := range listings {
 		if listing != nil {
 			awaited = awaited.addSpan(listing.Pending)
 		}
 	}
 	isLimitedByDisk := a.lacksSpace || a.maxSize < a.options.MaxBytes
-	unfitSizes := make([]int64, len(listings))
 	for _, file := range offered {
 		held := current.findFooter(file.footer)
 		switch {
@@ -112,11 +107,9 @@ func (a *Archive) recordListings(requested spanSet, listings []*Listing, offered
 		case a.wouldRetain(file.summary, current, head):
 			awaited = awaited.addSpan(file.Span)
 		case a.isWithinLimits(file.summary, current, head, a.options.MaxBytes):
-			unfitSizes[file.sourceIndex] += file.getSize()
-			a.hasUnfitOffer, a.lacksMostHistory = true, a.lacksMostHistory || unfitSizes[file.sourceIndex] > a.maxSize/2
-			a.hasExcludedOffer = true
+			a.hasUnfitOffer = true
 		case !a.isExpired(file.summary, head) && file.AfterCursor >= head.GetPurgeCursor():
-			a.hasExcludedOffer = true
+			a.recordOversize(file.summary)
 		}
 	}
 	a.hasUnfitOffer, a.awaited = a.hasUnfitOffer && isLimitedByDisk && len(missing) > 0, awaited.intersectSet(missing).subtractSpan(a.getRecentlyEvictedSpan(head))
@@ -124,10 +117,42 @@ func (a *Archive) recordListings(requested spanSet, listings []*Listing, offered
 		a.uncopiable = a.uncopiable.addSpan(span)
 	}
 	a.uncopiable = a.uncopiable.subtractSet(a.awaited)
-	a.lacksMostHistory = a.lacksMostHistory && a.hasUnfitOffer
+	a.recordUncoveredExtent(listings, head)
 	isSettled := len(missing.subtractSet(a.uncopiable)) == 0 && (a.maxSize > 0 || settledCursor > 0 || len(missing) == 0)
-	a.isNew = a.isNew && (!isSettled || a.lacksMostHistory || current.isStarting(head))
+	a.isNew = a.isNew && (!isSettled || a.isDiskTooSmall() || current.isStarting(head))
 }
+
+// recordUncoveredExtent updates uncovered. The caller holds the mutex.
+func (a *Archive) recordUncoveredExtent(listings []*Listing, head *store.Head) {
+	held := a.getHeldExtent(a.buildContents(), head)
+	if held.CoversExtent(a.uncovered) {
+		a.uncovered = coverage.Extent{}
+	}
+	for _, listing := range listings {
+		if listing == nil {
+			continue
+		}
+		required := cmp.Or(listing.Required, a.estimateRequiredExtent(listing, held))
+		if !held.CoversExtent(required) && (a.uncovered.AfterCursor == 0 || required.AfterCursor < a.uncovered.AfterCursor) {
+			a.uncovered = required
+		}
+	}
+}
+
+// estimateRequiredExtent is for a listing of the previous release, which reports no limits. It assumes that the archive is full.
+func (a *Archive) estimateRequiredExtent(listing *Listing, held coverage.Extent) (required coverage.Extent) {
+	size, largestSize := held.Size, int64(0)
+	for _, listed := range slices.Backward(listing.Files) {
+		if file, err := decodeFooter(listed.Footer); err == nil && !listed.IsDamaged && (held.AfterCursor == 0 || file.LastCursor <= held.AfterCursor) {
+			size, largestSize = size+file.getSize(), max(largestSize, file.getSize())
+			required = coverage.Extent{AfterCursor: file.AfterCursor, Size: a.getRequiredSize(size, largestSize), MaxAge: a.options.MaxAge}
+		}
+	}
+	return required
+}
+
+// isDiskTooSmall reports whether the free space keeps this archive from covering another.
+func (c *completeness) isDiskTooSmall() bool { return c.hasUnfitOffer && c.uncovered.AfterCursor != 0 }
 
 // subtractFiles returns the part of spans that is in none of the listed files.
 func (l *Listing) subtractFiles(spans spanSet) spanSet {

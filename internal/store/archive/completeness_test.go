@@ -12,8 +12,10 @@ import (
 )
 
 // newEmptyPeer returns another voter that has installed a snapshot at f's cursor, and has copied no file.
-func (f *fixture) newEmptyPeer() *fixture {
-	peer := newFixture(f.t, 3, Options{})
+func (f *fixture) newEmptyPeer() *fixture { return f.newEmptyPeerWithOptions(Options{}) }
+
+func (f *fixture) newEmptyPeerWithOptions(options Options) *fixture {
+	peer := newFixture(f.t, 3, options)
 	require.NoError(f.t, peer.runArchive())
 	peer.journal, peer.batches, peer.changes = f.journal, f.batches, f.changes
 	for _, b := range f.batches {
@@ -116,13 +118,18 @@ func TestChangeWhoseReplacedValueTheStoreLackedIsPendingUntilItIsCopied(t *testi
 	f.checkChangesAfter(cursor)
 }
 
-func TestNewDiskThatIsFarTooSmallKeepsTheCopyPending(t *testing.T) {
-	for _, availableSize := range []int64{0, 40 << 10} {
+func TestNewDiskThatIsTooSmallKeepsTheCopyPending(t *testing.T) {
+	for _, availableSize := range []int64{0, 40 << 10, 100 << 10} {
 		f := newFixture(t, 1, Options{MinFreeBytes: 1})
 		f.space.AvailableSize = availableSize
 		peer, _ := f.writeFilesInGap(12)
 		require.NoError(t, f.copyFiles(peer.archive))
 		require.ErrorContains(t, f.archive.GetStats().CheckCopies(), "the new disk lacks space")
+		f.restartNode()
+		require.NoError(t, f.copyFiles(unreachableSource{}))
+		require.Error(t, f.archive.GetStats().CheckCopies(), "after a restart with %d bytes", availableSize)
+		require.NoError(t, f.copyFiles(peer.archive))
+		require.Contains(t, f.archive.GetStats().ListWarnings()[0], "the new disk lacks space")
 
 		f.space.AvailableSize = 1 << 40
 		require.NoError(t, f.runArchive())

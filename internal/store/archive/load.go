@@ -15,16 +15,28 @@ import (
 // startMarkerName is the file that holds a startMarker.
 var startMarkerName = segment.Name{Stem: "start", Kind: segment.KindMarker}
 
-// startMarker has Archive.startCursor and the result of getUncopiableCursor.
-type startMarker struct{ startCursor, uncopiableCursor uint64 }
+// startMarker has Archive.startCursor, the result of getUncopiableCursor, and Archive.isNew.
+type startMarker struct {
+	startCursor, uncopiableCursor uint64
+	isNew                         bool
+}
+
+func encodeStartMarker(marker startMarker) []byte {
+	footer := appendUvarints(nil, marker.startCursor, marker.uncopiableCursor)
+	if marker.isNew {
+		footer = appendUvarints(footer, 1)
+	}
+	return footer
+}
 
 func decodeStartMarker(footer []byte) (marker startMarker) {
 	decoder := wire.NewDecoder(footer, 0)
 	marker.startCursor = decoder.ReadUvarint()
 	marker.uncopiableCursor = marker.startCursor
-	if decoder.HasRemaining() { // The previous release neither writes nor reads this field.
+	if decoder.HasRemaining() { // The previous release neither writes nor reads these fields.
 		marker.uncopiableCursor = decoder.ReadUvarint()
 	}
+	marker.isNew = decoder.HasRemaining() && decoder.ReadUvarint() == 1
 	return marker
 }
 
@@ -53,6 +65,7 @@ func (a *Archive) loadFiles() error {
 	if footer, err := a.directory.ReadFooter(startMarkerName); err == nil {
 		a.savedMarker = decodeStartMarker(footer)
 		a.startCursor = min(a.savedMarker.startCursor, recoveredHead.Cursor)
+		a.isNew = a.savedMarker.isNew
 		a.markUncopiable(min(a.savedMarker.uncopiableCursor, recoveredHead.Cursor))
 	}
 	return nil
@@ -138,9 +151,15 @@ func (a *Archive) removeFiles(files []*summary, isSelected func(*summary) bool) 
 	return nil
 }
 
-// saveStartMarker does nothing if the marker is current.
 func (a *Archive) saveStartMarker() error {
-	marker := startMarker{a.startCursor, a.getUncopiableCursor()}
+	if a.isNew && a.isDiskTooSmall() { // After a restart, the missing changes are pending until the other voters answer again.
+		return a.writeStartMarker(startMarker{startCursor: a.startCursor, isNew: true})
+	}
+	return a.writeStartMarker(startMarker{a.startCursor, a.getUncopiableCursor(), a.isNew})
+}
+
+// writeStartMarker does nothing if the file has marker already.
+func (a *Archive) writeStartMarker(marker startMarker) error {
 	if a.savedMarker == marker {
 		return nil
 	}
@@ -148,7 +167,7 @@ func (a *Archive) saveStartMarker() error {
 	if err != nil {
 		return err
 	}
-	if err := writer.Finish(appendUvarints(nil, marker.startCursor, marker.uncopiableCursor)); err != nil {
+	if err := writer.Finish(encodeStartMarker(marker)); err != nil {
 		return err
 	}
 	a.savedMarker = marker

@@ -60,6 +60,9 @@ func (a *Archive) enforceLimits(head *store.Head) error {
 			a.expiredCursor = max(a.expiredCursor, oldest.LastCursor)
 		} else {
 			a.recordEviction(oldest.Span, head)
+			if a.maxSize == a.options.MaxBytes {
+				a.recordOversize(oldest)
+			}
 		}
 		size, a.startCursor = size-oldest.getSize(), max(a.startCursor, oldest.LastCursor)
 	}
@@ -78,6 +81,11 @@ func (a *Archive) recordEviction(span Span, head *store.Head) {
 	}
 	a.evictedCursor, a.recopyUptime = max(a.evictedCursor, span.LastCursor), head.Uptime+recopyDelay
 	a.markUncopiable(span.LastCursor)
+}
+
+// recordOversize notes that MaxBytes excludes file.
+func (a *Archive) recordOversize(file *summary) {
+	a.oversizeUptime = max(a.oversizeUptime, file.lastUptime+a.options.MaxAge)
 }
 
 // getRecentlyEvictedSpan returns the changes that must not be copied yet.
@@ -131,6 +139,9 @@ func (a *Archive) enforcePurge(head *store.Head) error {
 		}
 	}
 	a.cursor, a.expiredCursor, a.startCursor = max(a.cursor, purgeCursor), max(a.expiredCursor, purgeCursor), max(a.startCursor, purgeCursor)
+	if a.purgeCursor < purgeCursor {
+		a.oversizeUptime = 0
+	}
 	a.purgeCursor = purgeCursor
 	return a.removeFiles(a.unread, isPurged)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/dosmark/tidemark/internal/model/coverage"
 	"github.com/dosmark/tidemark/internal/store/segment"
 )
 
@@ -33,6 +34,8 @@ type Listing struct {
 	Pending Span
 	// IsComplete is true if no other voter had a change through Pending.LastCursor that this archive lacks and would retain.
 	IsComplete bool
+	// Required is that of coverage.Summary. The previous release leaves it zero.
+	Required coverage.Extent
 	// Backlog and IsArchiving are the results of Archive.GetBacklog.
 	Backlog     float64
 	IsArchiving bool
@@ -64,6 +67,9 @@ func (a *Archive) ListFiles(_ context.Context, spans []Span) (Listing, error) {
 		a.requestedCursor.Store(current.unfinished.LastCursor)
 	}
 	listing.Backlog, listing.IsArchiving = a.GetBacklog()
+	if len(spans) > 0 {
+		listing.Required = a.getRequiredExtent(current, head)
+	}
 	for _, file := range current.files {
 		if spanSet(spans).findNewestCursor(file.Span) != 0 {
 			listing.Files = append(listing.Files, ListedFile{Footer: file.footer, IsDamaged: file.isDamaged.Load()})

@@ -3,6 +3,8 @@ package archive
 import (
 	"errors"
 	"fmt"
+
+	"github.com/dosmark/tidemark/internal/model/coverage"
 )
 
 // Stats describes what an archive holds.
@@ -15,15 +17,15 @@ type Stats struct {
 	LacksSpace bool
 	// HasUnfitOffer is true if another voter has changes that this archive lacks only because of the free space.
 	HasUnfitOffer bool
-	// HasAllOffers is true if the other voters' listings have shown no unexpired change that this archive lacks.
-	HasAllOffers bool
-	// AwaitsFirstListing is true while HasUnfitOffer is unknown, after a start.
-	AwaitsFirstListing bool
+	// IsLimitedByMaxBytes is true if the archive lacks changes that are younger than MaxAge because of MaxBytes.
+	IsLimitedByMaxBytes bool
+	// Coverage is for the comparison with other archives.
+	Coverage coverage.Summary
 	// EvictedCursorCount counts the cursors that the archive has removed or skipped because of the free space.
 	EvictedCursorCount uint64
 	// HasPendingCopy is true while another voter has, or may have, changes that this archive lacks and would retain.
 	HasPendingCopy bool
-	// IsNewDiskTooSmall is true if the copy is pending because much of the history does not fit.
+	// IsNewDiskTooSmall is true if the copy is pending because the history does not fit.
 	IsNewDiskTooSmall bool
 	// PendingCursorCount is the number of those changes' cursors, or 0 while the archive starts.
 	PendingCursorCount uint64
@@ -53,10 +55,8 @@ func (a *Archive) GetStats() Stats {
 		DamagedFileCount: len(current.unread), Gaps: current.gaps,
 	}
 	stats.HasPendingCopy = stats.PendingCursorCount > 0 || a.options.MaxBytes > 0 && (current.isNew || current.isStarting(head))
-	hasMissingSpans := len(current.listMissingSpans(head)) > 0
-	stats.HasAllOffers = current.maxSize > 0 && !stats.HasPendingCopy && (!hasMissingSpans || current.hasSettledListing && !current.hasExcludedOffer)
-	stats.AwaitsFirstListing = hasMissingSpans && !current.hasListedSources && a.options.MaxBytes > 0 && current.maxSize < a.options.MaxBytes
-	stats.IsNewDiskTooSmall = current.isNew && current.lacksMostHistory
+	stats.Coverage = coverage.Summary{Held: a.getHeldExtent(current, head), Required: a.getRequiredExtent(current, head)}
+	stats.IsNewDiskTooSmall, stats.IsLimitedByMaxBytes = current.isNew && current.isDiskTooSmall(), head.Uptime < current.oversizeUptime
 	stats.Backlog, _ = a.GetBacklog()
 	if current.unfinished != nil {
 		stats.TruncatedCursor = current.unfinished.truncatedCursor
@@ -101,11 +101,14 @@ func (s Stats) CheckCopies() error {
 
 // ListWarnings returns what an operator must know about the archive.
 func (s Stats) ListWarnings() (warnings []string) {
-	if s.PendingCursorCount > 0 {
+	if s.PendingCursorCount > 0 || s.IsNewDiskTooSmall {
 		warnings = append(warnings, s.CheckCopies().Error()+"; erase no other voter's disk until that ends")
 	}
 	if s.LacksSpace {
 		warnings = append(warnings, "the disk lacks space, so this voter keeps less history than is configured, or none; enlarge the volume, or lower bytes or min_free_bytes under [history]")
+	}
+	if s.IsLimitedByMaxBytes {
+		warnings = append(warnings, "the archive has reached its size limit, so this voter drops history before its duration ends; raise bytes or lower duration under [history]")
 	}
 	if s.TruncatedCursor != 0 {
 		warnings = append(warnings, fmt.Sprintf("revert may not undo all of the change at cursor %d, whose old values exceed an eighth of the archive's size", s.TruncatedCursor))

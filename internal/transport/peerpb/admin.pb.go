@@ -220,8 +220,10 @@ type VoterSlot struct {
 	// These two are a consensus.ArchiveState, and false in a request.
 	CopiesHistory     bool `protobuf:"varint,6,opt,name=copies_history,json=copiesHistory,proto3" json:"copies_history,omitempty"`
 	LacksHistorySpace bool `protobuf:"varint,7,opt,name=lacks_history_space,json=lacksHistorySpace,proto3" json:"lacks_history_space,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// True if no other voter that remains covers this one's archive.
+	HasUniqueHistory bool `protobuf:"varint,8,opt,name=has_unique_history,json=hasUniqueHistory,proto3" json:"has_unique_history,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *VoterSlot) Reset() {
@@ -299,6 +301,13 @@ func (x *VoterSlot) GetCopiesHistory() bool {
 func (x *VoterSlot) GetLacksHistorySpace() bool {
 	if x != nil {
 		return x.LacksHistorySpace
+	}
+	return false
+}
+
+func (x *VoterSlot) GetHasUniqueHistory() bool {
+	if x != nil {
+		return x.HasUniqueHistory
 	}
 	return false
 }
@@ -1230,7 +1239,7 @@ const file_internal_transport_peerpb_admin_proto_rawDesc = "" +
 	"\fchange_count\x18\x06 \x01(\x04R\vchangeCount\x12\x1f\n" +
 	"\vis_changing\x18\a \x01(\bR\n" +
 	"isChanging\x12\x1a\n" +
-	"\bwarnings\x18\b \x03(\tR\bwarnings\"\xde\x01\n" +
+	"\bwarnings\x18\b \x03(\tR\bwarnings\"\x8c\x02\n" +
 	"\tVoterSlot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
@@ -1240,7 +1249,8 @@ const file_internal_transport_peerpb_admin_proto_rawDesc = "" +
 	"transition\x18\x05 \x01(\tR\n" +
 	"transition\x12%\n" +
 	"\x0ecopies_history\x18\x06 \x01(\bR\rcopiesHistory\x12.\n" +
-	"\x13lacks_history_space\x18\a \x01(\bR\x11lacksHistorySpace\"\x7f\n" +
+	"\x13lacks_history_space\x18\a \x01(\bR\x11lacksHistorySpace\x12,\n" +
+	"\x12has_unique_history\x18\b \x01(\bR\x10hasUniqueHistory\"\x7f\n" +
 	"\x0fHandOverRequest\x12\x1c\n" +
 	"\tsuccessor\x18\x01 \x01(\tR\tsuccessor\x12N\n" +
 	"\x10expected_version\x18\x02 \x01(\v2#.tidemark.peer.v1.MembershipVersionR\x0fexpectedVersion\"`\n" +

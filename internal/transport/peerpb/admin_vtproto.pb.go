@@ -218,6 +218,16 @@ func (m *VoterSlot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasUniqueHistory {
+		i--
+		if m.HasUniqueHistory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.LacksHistorySpace {
 		i--
 		if m.LacksHistorySpace {
@@ -1209,6 +1219,9 @@ func (m *VoterSlot) SizeVT() (n int) {
 	if m.LacksHistorySpace {
 		n += 2
 	}
+	if m.HasUniqueHistory {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2147,6 +2160,26 @@ func (m *VoterSlot) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksHistorySpace = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUniqueHistory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUniqueHistory = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -517,6 +517,7 @@ type HistoryListing struct {
 	Backlog       float64                `protobuf:"fixed64,5,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	IsArchiving   bool                   `protobuf:"varint,6,opt,name=is_archiving,json=isArchiving,proto3" json:"is_archiving,omitempty"`
 	IsComplete    bool                   `protobuf:"varint,7,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	Required      *HistoryExtent         `protobuf:"bytes,8,opt,name=required,proto3" json:"required,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -600,6 +601,74 @@ func (x *HistoryListing) GetIsComplete() bool {
 	return false
 }
 
+func (x *HistoryListing) GetRequired() *HistoryExtent {
+	if x != nil {
+		return x.Required
+	}
+	return nil
+}
+
+// HistoryExtent is a coverage.Extent.
+type HistoryExtent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AfterCursor   uint64                 `protobuf:"varint,1,opt,name=after_cursor,json=afterCursor,proto3" json:"after_cursor,omitempty"`
+	SizeBytes     int64                  `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	MaxAgeNs      int64                  `protobuf:"varint,3,opt,name=max_age_ns,json=maxAgeNs,proto3" json:"max_age_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryExtent) Reset() {
+	*x = HistoryExtent{}
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryExtent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryExtent) ProtoMessage() {}
+
+func (x *HistoryExtent) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryExtent.ProtoReflect.Descriptor instead.
+func (*HistoryExtent) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *HistoryExtent) GetAfterCursor() uint64 {
+	if x != nil {
+		return x.AfterCursor
+	}
+	return 0
+}
+
+func (x *HistoryExtent) GetSizeBytes() int64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *HistoryExtent) GetMaxAgeNs() int64 {
+	if x != nil {
+		return x.MaxAgeNs
+	}
+	return 0
+}
+
 // ListedHistoryFile is an archive.ListedFile.
 type ListedHistoryFile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -611,7 +680,7 @@ type ListedHistoryFile struct {
 
 func (x *ListedHistoryFile) Reset() {
 	*x = ListedHistoryFile{}
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[8]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +692,7 @@ func (x *ListedHistoryFile) String() string {
 func (*ListedHistoryFile) ProtoMessage() {}
 
 func (x *ListedHistoryFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[8]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +705,7 @@ func (x *ListedHistoryFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedHistoryFile.ProtoReflect.Descriptor instead.
 func (*ListedHistoryFile) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{8}
+	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListedHistoryFile) GetFooter() []byte {
@@ -664,7 +733,7 @@ type HistoryFileRequest struct {
 
 func (x *HistoryFileRequest) Reset() {
 	*x = HistoryFileRequest{}
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[9]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +745,7 @@ func (x *HistoryFileRequest) String() string {
 func (*HistoryFileRequest) ProtoMessage() {}
 
 func (x *HistoryFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[9]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +758,7 @@ func (x *HistoryFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryFileRequest.ProtoReflect.Descriptor instead.
 func (*HistoryFileRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{9}
+	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HistoryFileRequest) GetFooter() []byte {
@@ -715,7 +784,7 @@ type HistoryFileChunk struct {
 
 func (x *HistoryFileChunk) Reset() {
 	*x = HistoryFileChunk{}
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[10]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +796,7 @@ func (x *HistoryFileChunk) String() string {
 func (*HistoryFileChunk) ProtoMessage() {}
 
 func (x *HistoryFileChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[10]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +809,7 @@ func (x *HistoryFileChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryFileChunk.ProtoReflect.Descriptor instead.
 func (*HistoryFileChunk) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{10}
+	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HistoryFileChunk) GetData() []byte {
@@ -758,7 +827,7 @@ type ReportDamageResponse struct {
 
 func (x *ReportDamageResponse) Reset() {
 	*x = ReportDamageResponse{}
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[11]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +839,7 @@ func (x *ReportDamageResponse) String() string {
 func (*ReportDamageResponse) ProtoMessage() {}
 
 func (x *ReportDamageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[11]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +852,7 @@ func (x *ReportDamageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDamageResponse.ProtoReflect.Descriptor instead.
 func (*ReportDamageResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{11}
+	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{12}
 }
 
 var File_internal_transport_peerpb_history_proto protoreflect.FileDescriptor
@@ -831,7 +900,7 @@ const file_internal_transport_peerpb_history_proto_rawDesc = "" +
 	"\x17ListHistoryFilesRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x122\n" +
-	"\x05spans\x18\x02 \x03(\v2\x1c.tidemark.peer.v1.CursorSpanR\x05spans\"\xa7\x02\n" +
+	"\x05spans\x18\x02 \x03(\v2\x1c.tidemark.peer.v1.CursorSpanR\x05spans\"\xe4\x02\n" +
 	"\x0eHistoryListing\x129\n" +
 	"\x05files\x18\x01 \x03(\v2#.tidemark.peer.v1.ListedHistoryFileR\x05files\x12!\n" +
 	"\fpurge_cursor\x18\x02 \x01(\x04R\vpurgeCursor\x12!\n" +
@@ -840,7 +909,14 @@ const file_internal_transport_peerpb_history_proto_rawDesc = "" +
 	"\abacklog\x18\x05 \x01(\x01R\abacklog\x12!\n" +
 	"\fis_archiving\x18\x06 \x01(\bR\visArchiving\x12\x1f\n" +
 	"\vis_complete\x18\a \x01(\bR\n" +
-	"isComplete\"J\n" +
+	"isComplete\x12;\n" +
+	"\brequired\x18\b \x01(\v2\x1f.tidemark.peer.v1.HistoryExtentR\brequired\"o\n" +
+	"\rHistoryExtent\x12!\n" +
+	"\fafter_cursor\x18\x01 \x01(\x04R\vafterCursor\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x02 \x01(\x03R\tsizeBytes\x12\x1c\n" +
+	"\n" +
+	"max_age_ns\x18\x03 \x01(\x03R\bmaxAgeNs\"J\n" +
 	"\x11ListedHistoryFile\x12\x16\n" +
 	"\x06footer\x18\x01 \x01(\fR\x06footer\x12\x1d\n" +
 	"\n" +
@@ -870,7 +946,7 @@ func file_internal_transport_peerpb_history_proto_rawDescGZIP() []byte {
 	return file_internal_transport_peerpb_history_proto_rawDescData
 }
 
-var file_internal_transport_peerpb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_transport_peerpb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_transport_peerpb_history_proto_goTypes = []any{
 	(*ArchiveQuery)(nil),            // 0: tidemark.peer.v1.ArchiveQuery
 	(*ArchiveSubrange)(nil),         // 1: tidemark.peer.v1.ArchiveSubrange
@@ -880,10 +956,11 @@ var file_internal_transport_peerpb_history_proto_goTypes = []any{
 	(*CursorSpan)(nil),              // 5: tidemark.peer.v1.CursorSpan
 	(*ListHistoryFilesRequest)(nil), // 6: tidemark.peer.v1.ListHistoryFilesRequest
 	(*HistoryListing)(nil),          // 7: tidemark.peer.v1.HistoryListing
-	(*ListedHistoryFile)(nil),       // 8: tidemark.peer.v1.ListedHistoryFile
-	(*HistoryFileRequest)(nil),      // 9: tidemark.peer.v1.HistoryFileRequest
-	(*HistoryFileChunk)(nil),        // 10: tidemark.peer.v1.HistoryFileChunk
-	(*ReportDamageResponse)(nil),    // 11: tidemark.peer.v1.ReportDamageResponse
+	(*HistoryExtent)(nil),           // 8: tidemark.peer.v1.HistoryExtent
+	(*ListedHistoryFile)(nil),       // 9: tidemark.peer.v1.ListedHistoryFile
+	(*HistoryFileRequest)(nil),      // 10: tidemark.peer.v1.HistoryFileRequest
+	(*HistoryFileChunk)(nil),        // 11: tidemark.peer.v1.HistoryFileChunk
+	(*ReportDamageResponse)(nil),    // 12: tidemark.peer.v1.ReportDamageResponse
 }
 var file_internal_transport_peerpb_history_proto_depIdxs = []int32{
 	2,  // 0: tidemark.peer.v1.ArchiveQuery.start:type_name -> tidemark.peer.v1.ChangePosition
@@ -892,21 +969,22 @@ var file_internal_transport_peerpb_history_proto_depIdxs = []int32{
 	4,  // 3: tidemark.peer.v1.ArchivePage.changes:type_name -> tidemark.peer.v1.ArchivedChange
 	2,  // 4: tidemark.peer.v1.ArchivePage.next:type_name -> tidemark.peer.v1.ChangePosition
 	5,  // 5: tidemark.peer.v1.ListHistoryFilesRequest.spans:type_name -> tidemark.peer.v1.CursorSpan
-	8,  // 6: tidemark.peer.v1.HistoryListing.files:type_name -> tidemark.peer.v1.ListedHistoryFile
+	9,  // 6: tidemark.peer.v1.HistoryListing.files:type_name -> tidemark.peer.v1.ListedHistoryFile
 	5,  // 7: tidemark.peer.v1.HistoryListing.pending:type_name -> tidemark.peer.v1.CursorSpan
-	0,  // 8: tidemark.peer.v1.History.ReadArchive:input_type -> tidemark.peer.v1.ArchiveQuery
-	6,  // 9: tidemark.peer.v1.HistoryFiles.ListFiles:input_type -> tidemark.peer.v1.ListHistoryFilesRequest
-	9,  // 10: tidemark.peer.v1.HistoryFiles.ReadFile:input_type -> tidemark.peer.v1.HistoryFileRequest
-	9,  // 11: tidemark.peer.v1.HistoryFiles.ReportDamage:input_type -> tidemark.peer.v1.HistoryFileRequest
-	3,  // 12: tidemark.peer.v1.History.ReadArchive:output_type -> tidemark.peer.v1.ArchivePage
-	7,  // 13: tidemark.peer.v1.HistoryFiles.ListFiles:output_type -> tidemark.peer.v1.HistoryListing
-	10, // 14: tidemark.peer.v1.HistoryFiles.ReadFile:output_type -> tidemark.peer.v1.HistoryFileChunk
-	11, // 15: tidemark.peer.v1.HistoryFiles.ReportDamage:output_type -> tidemark.peer.v1.ReportDamageResponse
-	12, // [12:16] is the sub-list for method output_type
-	8,  // [8:12] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	8,  // 8: tidemark.peer.v1.HistoryListing.required:type_name -> tidemark.peer.v1.HistoryExtent
+	0,  // 9: tidemark.peer.v1.History.ReadArchive:input_type -> tidemark.peer.v1.ArchiveQuery
+	6,  // 10: tidemark.peer.v1.HistoryFiles.ListFiles:input_type -> tidemark.peer.v1.ListHistoryFilesRequest
+	10, // 11: tidemark.peer.v1.HistoryFiles.ReadFile:input_type -> tidemark.peer.v1.HistoryFileRequest
+	10, // 12: tidemark.peer.v1.HistoryFiles.ReportDamage:input_type -> tidemark.peer.v1.HistoryFileRequest
+	3,  // 13: tidemark.peer.v1.History.ReadArchive:output_type -> tidemark.peer.v1.ArchivePage
+	7,  // 14: tidemark.peer.v1.HistoryFiles.ListFiles:output_type -> tidemark.peer.v1.HistoryListing
+	11, // 15: tidemark.peer.v1.HistoryFiles.ReadFile:output_type -> tidemark.peer.v1.HistoryFileChunk
+	12, // 16: tidemark.peer.v1.HistoryFiles.ReportDamage:output_type -> tidemark.peer.v1.ReportDamageResponse
+	13, // [13:17] is the sub-list for method output_type
+	9,  // [9:13] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_peerpb_history_proto_init() }
@@ -920,7 +998,7 @@ func file_internal_transport_peerpb_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_peerpb_history_proto_rawDesc), len(file_internal_transport_peerpb_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

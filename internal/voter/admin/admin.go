@@ -48,6 +48,7 @@ func (s *Server) ListVoters(context.Context, *peerpb.ListVotersRequest) (*peerpb
 	saved, view := s.Store.GetHead().Membership, s.Voter.GetStatus()
 	response := &peerpb.ListVotersResponse{Observer: view.Name, Epoch: view.Epoch, Writer: view.Writer, Problem: view.StaleReason}
 	response.Warnings = s.Voter.ListConfigurationWarnings()
+	holderNames := s.Voter.ListUniqueHistoryHolders()
 	if saved != nil && !view.CatchingUp { // During a catch-up, view can be older than saved.
 		response.ChangeCount, response.IsChanging = saved.ChangeCount, saved.IsChanging()
 	}
@@ -58,7 +59,7 @@ func (s *Server) ListVoters(context.Context, *peerpb.ListVotersRequest) (*peerpb
 		}
 		response.Voters = append(response.Voters, &peerpb.VoterSlot{
 			Name: slot.Name, Region: slot.Region, Address: slot.Address, State: string(slot.State), Transition: string(slot.Transition),
-			CopiesHistory: slot.CopiesHistory, LacksHistorySpace: slot.LacksHistorySpace,
+			CopiesHistory: slot.CopiesHistory, LacksHistorySpace: slot.LacksHistorySpace, HasUniqueHistory: slices.Contains(holderNames, slot.Name),
 		})
 	}
 	return response, nil

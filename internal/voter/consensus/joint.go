@@ -207,9 +207,8 @@ func (w *Writer) canEnterJoint(ackIndex uint64) bool {
 		return w.hasAcknowledged(voter, ackIndex) && (p == w.self || w.getProgress(p).sent >= w.log.watermark.Index)
 	}
 	isAwaited := func(voter batch.Voter) bool { return voter.Transition == batch.TransitionLearner && !isReady(voter) }
-	isLeaving := func(voter batch.Voter) bool { return voter.Transition == batch.TransitionLeaving }
 	return !slices.ContainsFunc(voters, isAwaited) && hasMajority(listNewSlots(voters), isReady) &&
-		(w.abandonsHistory || w.peers.checkRetirement(isLeaving) == nil)
+		(w.abandonsHistory || w.peers.checkRetirement(isLeavingVoter) == nil)
 }
 
 // isDeparting reports whether voter is outgoing, and may still need its slot to leave the roster. It reports Stopping once it has.

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/coverage"
 )
 
 // ErrHistoryNotCopied reports that the retirement of a disk could lose history.
@@ -18,10 +19,7 @@ type ArchiveState struct {
 	CopiesHistory bool
 	// LacksHistorySpace is true if another voter has changes for which this one's disk is too small.
 	LacksHistorySpace bool
-	// HasAllHistory is true if the archive is enabled, and has every unexpired change that the other voters have listed.
-	HasAllHistory bool
-	// AwaitsHistoryListing is true while LacksHistorySpace is unknown, after a start.
-	AwaitsHistoryListing bool
+	HistoryCoverage   coverage.Summary
 }
 
 // SetArchiveState sets Health.ArchiveState.
@@ -37,6 +35,7 @@ func (m *StateMachine) CheckReplacement(oldName string) error {
 
 // checkRetirement returns ErrHistoryNotCopied unless the voters that isLeaving selects have no history that the others lack.
 // While one of them runs, every remaining voter that runs must have finished its copy. In any case half of the remaining voters must have.
+// Each one's archive must also be covered by that of a remaining voter.
 func (s *peerSet) checkRetirement(isLeaving func(batch.Voter) bool) error {
 	voters := s.getVoters()
 	if !slices.ContainsFunc(voters, isLeaving) {
@@ -51,24 +50,32 @@ func (s *peerSet) checkRetirement(isLeaving func(batch.Voter) bool) error {
 		return fmt.Errorf("%w: it is incomplete on %s, and tidemark status there gives the reason; wait, or pass --abandon-history to lose what is not copied",
 			ErrHistoryNotCopied, strings.Join(incompleteNames, ", "))
 	}
-	listRunningNames := func(isSelected func(ArchiveState) bool) []string {
-		return listNames(remaining, func(voter batch.Voter) bool {
-			return isRunning(voter) && isSelected(s.findPeer(voter.Name).report.ArchiveState)
-		})
-	}
-	// Archives that their disks limit always differ a little, so one that has all of the history suffices.
-	if !removesArchive || len(listRunningNames(func(state ArchiveState) bool { return state.HasAllHistory })) > 0 {
-		return nil
-	}
-	if names := listRunningNames(func(state ArchiveState) bool { return state.LacksHistorySpace }); len(names) > 0 {
-		return fmt.Errorf("%w: the disks of %s lack space for the oldest part; enlarge one, or pass --abandon-history to lose that part",
-			ErrHistoryNotCopied, strings.Join(names, ", "))
-	}
-	if names := listRunningNames(func(state ArchiveState) bool { return state.AwaitsHistoryListing }); len(names) > 0 {
-		return fmt.Errorf("%w: it has not been compared on %s since the restart; repeat the command in a few seconds", ErrHistoryNotCopied, strings.Join(names, ", "))
+	if names := listNames(voters, func(voter batch.Voter) bool { return isLeaving(voter) && s.hasUniqueHistory(voter, isLeaving) }); len(names) > 0 {
+		return fmt.Errorf("%w: none reaches as far back as %s; start any of these that is down, give a remaining voter as much disk space and the same [history] settings, "+
+			"or pass --abandon-history to lose the oldest part", ErrHistoryNotCopied, strings.Join(names, ", "))
 	}
 	return nil // The caller requires a quorum of the remaining voters to run.
 }
+
+// hasUniqueHistory reports whether holder's latest report, however old, has history that no other running voter covers.
+// The voters that isLeaving selects cover nothing.
+func (s *peerSet) hasUniqueHistory(holder batch.Voter, isLeaving func(batch.Voter) bool) bool {
+	required := s.findPeer(holder.Name).report.HistoryCoverage.Required
+	return required != coverage.Extent{} && !slices.ContainsFunc(s.getVoters(), func(voter batch.Voter) bool {
+		p := s.findPeer(voter.Name)
+		return voter.Name != holder.Name && !isLeaving(voter) && s.isPresent(p) && !p.report.Failed && p.report.HistoryCoverage.Held.CoversExtent(required)
+	})
+}
+
+// ListUniqueHistoryHolders returns the names of the voters whose disk could not be lost, with those that are leaving, without a loss of history.
+func (m *StateMachine) ListUniqueHistoryHolders() []string {
+	voters := m.peers.getVoters()
+	return listNames(voters, func(voter batch.Voter) bool {
+		return len(voters) > 1 && m.peers.hasUniqueHistory(voter, isLeavingVoter)
+	})
+}
+
+func isLeavingVoter(voter batch.Voter) bool { return voter.Transition == batch.TransitionLeaving }
 
 // ListUnreadyVoters returns the names of the voters that are down, not admitted, or still copying the history. Learners do not count.
 func (s Status) ListUnreadyVoters() (names []string) {

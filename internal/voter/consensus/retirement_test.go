@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/coverage"
 )
 
 func TestRemovalWaitsUntilEveryNewVoterHasTheHistory(t *testing.T) {
@@ -22,25 +23,48 @@ func TestRemovalWaitsUntilEveryNewVoterHasTheHistory(t *testing.T) {
 	c.waitForVoters("DEF")
 }
 
+// newArchiveState describes an archive of up to 1,000 bytes and a day, which holds size bytes after afterCursor.
+func newArchiveState(afterCursor uint64, size int64) ArchiveState {
+	return ArchiveState{HistoryCoverage: coverage.Summary{
+		Held:     coverage.Extent{AfterCursor: afterCursor, Size: size},
+		Required: coverage.Extent{AfterCursor: afterCursor, Size: 1000, MaxAge: 24 * time.Hour},
+	}}
+}
+
 func TestRemovalWaitsUntilOneNewVoterHasSpaceForTheHistory(t *testing.T) {
 	c := newGrowingCluster(t, "DEF")
-	for _, name := range []string{"D", "E", "F"} {
-		c.getMachine(name).SetArchiveState(ArchiveState{LacksHistorySpace: true})
-	}
+	c.getMachine("B").SetArchiveState(newArchiveState(10, 900))
+	c.getMachine("C").SetArchiveState(newArchiveState(10, 900))
 	require.NoError(t, c.setVoters("DEF"))
-	c.advanceTime(10 * time.Second)
-	require.True(t, hasTransition(c.getSavedMembership().Voters, batch.TransitionLeaving))
-	c.getMachine("E").SetArchiveState(ArchiveState{}) // Its archive is disabled.
-	c.advanceTime(10 * time.Second)
-	require.True(t, hasTransition(c.getSavedMembership().Voters, batch.TransitionLeaving))
-	for _, name := range []string{"D", "F"} {
-		c.getMachine(name).SetArchiveState(ArchiveState{AwaitsHistoryListing: true})
+	for _, state := range []ArchiveState{{LacksHistorySpace: true}, {}, newArchiveState(11, 899)} {
+		for _, name := range []string{"D", "E", "F"} {
+			c.getMachine(name).SetArchiveState(state)
+		}
+		c.advanceTime(10 * time.Second)
+		require.True(t, hasTransition(c.getSavedMembership().Voters, batch.TransitionLeaving))
+		require.Equal(t, []string{"B", "C"}, c.getMachine("A").ListUniqueHistoryHolders()[:2])
 	}
-	c.advanceTime(10 * time.Second)
-	require.True(t, hasTransition(c.getSavedMembership().Voters, batch.TransitionLeaving))
-	c.getMachine("D").SetArchiveState(ArchiveState{LacksHistorySpace: true})
-	c.getMachine("E").SetArchiveState(ArchiveState{HasAllHistory: true})
+	c.getMachine("E").SetArchiveState(newArchiveState(10, 800))
 	c.waitForVoters("DEF")
+}
+
+func TestVoterWithUniqueHistoryIsNotReplacedAfterItStops(t *testing.T) {
+	c := newGrowingCluster(t, "")
+	writer := c.getMachine("A")
+	c.getMachine("B").SetArchiveState(newArchiveState(20, 500))
+	c.getMachine("C").SetArchiveState(newArchiveState(10, 900))
+	c.advanceTime(time.Second)
+	require.Equal(t, []string{"C"}, writer.ListUniqueHistoryHolders())
+	require.NoError(t, writer.CheckReplacement("B"))
+	require.ErrorContains(t, writer.CheckReplacement("C"), "none reaches as far back as C")
+
+	c.crashVoter("C")
+	c.advanceTime(5 * time.Second)
+	require.ErrorIs(t, writer.CheckReplacement("C"), ErrHistoryNotCopied)
+	require.ErrorIs(t, writer.CheckReplacement("B"), ErrHistoryNotCopied, "a stopped voter covers nothing")
+	c.getMachine("B").SetArchiveState(newArchiveState(5000, 1000)) // C would have dropped its changes by now.
+	c.advanceTime(time.Second)
+	require.NoError(t, writer.CheckReplacement("C"))
 }
 
 func TestRepeatWithAbandonsHistoryCompletesTheRemoval(t *testing.T) {

@@ -1,0 +1,65 @@
+package archive
+
+import (
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/coverage"
+	"github.com/dosmark/tidemark/internal/store"
+)
+
+// getHeldExtent returns coverage.Summary.Held.
+func (a *Archive) getHeldExtent(current *contents, head *store.Head) coverage.Extent {
+	if current.maxSize <= 0 || current.isStarting(head) {
+		return coverage.Extent{}
+	}
+	all := Span{LastCursor: head.Cursor}
+	unconfirmedCursor := current.listPendingSpans(head).findNewestCursor(all)
+	if current.silentSourceCount > 0 {
+		unconfirmedCursor = max(unconfirmedCursor, current.gaps.findNewestCursor(all))
+	}
+	held := coverage.Extent{AfterCursor: current.durableCursor, Size: current.unfinishedSize}
+	for _, file := range current.files {
+		if file.LastCursor > unconfirmedCursor {
+			held.AfterCursor, held.Size = min(held.AfterCursor, file.AfterCursor), held.Size+file.getSize()
+		}
+	}
+	held.AfterCursor = max(held.AfterCursor, unconfirmedCursor)
+	if held.AfterCursor <= current.expiredCursor {
+		held.MaxAge = a.options.MaxAge
+	}
+	return held
+}
+
+// getRequiredExtent returns coverage.Summary.Required.
+func (a *Archive) getRequiredExtent(current *contents, head *store.Head) coverage.Extent {
+	required := coverage.Extent{AfterCursor: current.durableCursor, MaxAge: a.options.MaxAge}
+	if current.cursor == 0 && current.failure == nil && a.hadFiles { // The files are not loaded yet, and may have any change.
+		required.AfterCursor, required.Size = batch.Genesis.Cursor, a.getRequiredSize(a.options.MaxBytes, getFullFileSize(a.options.MaxBytes))
+		return required
+	}
+	size, largestSize := current.unfinishedSize, int64(0)
+	for _, file := range current.files {
+		size, largestSize = size+file.getSize(), max(largestSize, file.getSize())
+		if !file.isDamaged.Load() {
+			required.AfterCursor = min(required.AfterCursor, file.AfterCursor)
+		}
+	}
+	if current.maxSize <= 0 || required.AfterCursor == current.cursor {
+		return coverage.Extent{}
+	}
+	limit := current.maxSize
+	if current.isShortOfSpace { // The free space swings, and its minimum decides what is kept.
+		limit = min(limit, size)
+	}
+	required.Size = a.getRequiredSize(limit, largestSize)
+	return required
+}
+
+// getRequiredSize returns the least size of another full archive with the same limit. That one leaves room for its unfinished file,
+// and lacks the next file that would exceed the limit. If the free space sets the limit, equal disks also differ by their stores.
+func (a *Archive) getRequiredSize(limit, largestFileSize int64) int64 {
+	tolerance := getFullFileSize(limit) + largestFileSize
+	if limit < a.options.MaxBytes {
+		tolerance = max(tolerance, limit/nearlyFullDivisor)
+	}
+	return max(limit-tolerance, limit/2)
+}

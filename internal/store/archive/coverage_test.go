@@ -1,0 +1,140 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
+	"github.com/dosmark/tidemark/internal/model/coverage"
+)
+
+func (f *fixture) coversArchive(other *fixture) bool {
+	return f.archive.GetStats().Coverage.Held.CoversExtent(other.archive.GetStats().Coverage.Required)
+}
+
+func TestArchiveThatMaxBytesLimitsCoversNoLargerOne(t *testing.T) {
+	for maxBytes, isCovered := range map[int64]bool{-1: false, 40 << 10: false, 100 << 10: false, DefaultMaxBytes: true} {
+		f := newFixture(t, 1, Options{MaxBytes: maxBytes})
+		peer, _ := f.writeFilesInGap(12)
+		require.NoError(t, f.copyFiles(peer.archive))
+		require.Equal(t, isCovered, f.coversArchive(peer), "MaxBytes %d", maxBytes)
+		require.Equal(t, maxBytes > 0 && !isCovered, f.archive.GetStats().IsLimitedByMaxBytes, "MaxBytes %d", maxBytes)
+	}
+}
+
+func TestArchiveWithAShorterMaxAgeCoversNoOlderOne(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	peer, _ := f.writeFilesInGap(3)
+	f.archive.options.MaxAge = time.Second
+	f.sealBatch()
+	require.NoError(t, f.runArchive())
+	require.NoError(t, f.copyFiles(peer.archive))
+	require.Less(t, len(f.archive.files), len(peer.archive.files))
+	require.False(t, f.coversArchive(peer))
+	require.True(t, peer.coversArchive(f))
+}
+
+func TestRestartedArchiveCoversAnotherOnlyAfterTheCopy(t *testing.T) {
+	f := newFixture(t, 1, Options{MinFreeBytes: 1})
+	f.space.AvailableSize = 40 << 10
+	peer, _ := f.writeFilesInGap(12)
+	require.NoError(t, f.copyFiles(peer.archive))
+	f.archive.isNew = false
+	require.NoError(t, f.runArchive())
+	f.space.AvailableSize = 1 << 40
+	f.restartNode()
+	require.NoError(t, f.copyFiles(unreachableSource{}))
+	require.False(t, f.archive.GetStats().HasPendingCopy)
+	require.False(t, f.coversArchive(peer))
+
+	require.NoError(t, f.copyFiles(peer.archive))
+	require.True(t, f.coversArchive(peer))
+}
+
+func TestArchiveThatHasNotLoadedItsFilesRequiresAllHistory(t *testing.T) {
+	f := newFixture(t, 1, Options{MaxBytes: 40 << 10})
+	peer, _ := f.writeFilesInGap(12)
+	require.NoError(t, errors.Join(f.copyFiles(peer.archive), peer.store.Close()))
+	peer.batches = f.batches
+	peer.openNode()
+	require.False(t, f.coversArchive(peer))
+}
+
+func TestArchiveWithAGapThatASilentVoterMayFillCoversNothingBeforeIt(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	holder, _ := f.writeFilesInGap(3)
+	other := f.newEmptyPeer()
+	require.NoError(t, other.copyFiles(holder.archive))
+	require.NoError(t, errors.Join(other.archive.removeFile(other.archive.files[1]), other.runArchive(), other.copyFiles(f.archive)))
+	require.NoError(t, f.copyFiles(other.archive, unreachableSource{}))
+	require.False(t, f.archive.GetStats().HasPendingCopy)
+	require.False(t, f.coversArchive(holder))
+
+	require.NoError(t, f.copyFiles(other.archive))
+	require.True(t, f.coversArchive(other), "a gap on every voter")
+}
+
+func TestArchiveCoversTheLastReportOfAnEqualOneWhoseChangesHaveExpired(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	peer, _ := f.writeFilesInGap(3)
+	require.NoError(t, f.copyFiles(peer.archive))
+	f.advanceTime(DefaultMaxAge + time.Hour)
+	f.put("key", "value")
+	require.NoError(t, f.runArchive())
+	require.Empty(t, f.archive.files)
+	require.True(t, f.coversArchive(peer))
+}
+
+// The archives turn over several times, end their files at different cursors, and one lags by half of its size.
+func TestEqualArchivesCoverEachOtherWhileTheyDropFiles(t *testing.T) {
+	const limit = 1 << 20
+	for name, options := range map[string]Options{"MaxBytes": {MaxBytes: limit}, "free space": {MinFreeBytes: 1<<40 - limit}} {
+		t.Run(name, func(t *testing.T) {
+			f, lagging := newFixture(t, 1, options), newFixture(t, 2, options)
+			for step := range 300 {
+				value := make([]byte, f.random.IntN(24<<10))
+				for index := range value {
+					value[index] = byte(f.random.Uint32())
+				}
+				f.appendTransaction("publisher", batchtest.Write{Key: fmt.Sprint(step), Value: value})
+				f.sealBatch()
+				require.NoError(t, errors.Join(f.runArchive(), lagging.store.Apply(f.batches[step])))
+				if step%40 == 0 {
+					require.NoError(t, lagging.runArchive())
+				}
+				require.True(t, f.coversArchive(lagging) && lagging.coversArchive(f), "step %d", step)
+			}
+			require.Greater(t, f.archive.GetStats().OldestCursor, uint64(200))
+			require.Len(t, f.archive.GetStats().ListWarnings(), 1)
+
+			joiner := f.newEmptyPeerWithOptions(options)
+			require.NoError(t, errors.Join(f.archive.flushFile(), joiner.copyFiles(f.archive)))
+			require.NoError(t, joiner.archive.GetStats().CheckCopies())
+			require.True(t, joiner.coversArchive(f))
+		})
+	}
+}
+
+// previousReleaseSource reports no Listing.Required.
+type previousReleaseSource struct{ *Archive }
+
+func (s previousReleaseSource) ListFiles(ctx context.Context, spans []Span) (Listing, error) {
+	listing, err := s.Archive.ListFiles(ctx, spans)
+	listing.Required = coverage.Extent{}
+	return listing, err
+}
+
+func TestNewDiskIsComparedWithTheFilesOfThePreviousRelease(t *testing.T) {
+	for availableSize, isTooSmall := range map[int64]bool{0: true, 80 << 10: true, 1 << 20: false} {
+		f := newFixture(t, 1, Options{MinFreeBytes: 1})
+		f.space.AvailableSize = availableSize
+		peer, _ := f.writeFilesInGap(12)
+		require.NoError(t, f.copyFiles(previousReleaseSource{peer.archive}))
+		require.Equal(t, isTooSmall, f.archive.GetStats().IsNewDiskTooSmall, "%d bytes", availableSize)
+	}
+}
