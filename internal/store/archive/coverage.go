@@ -30,7 +30,7 @@ func (a *Archive) getHeldExtent(current *contents, head *store.Head) coverage.Ex
 }
 
 // getRequiredExtent returns coverage.Summary.Required.
-func (a *Archive) getRequiredExtent(current *contents, head *store.Head) coverage.Extent {
+func (a *Archive) getRequiredExtent(current *contents) coverage.Extent {
 	required := coverage.Extent{AfterCursor: current.durableCursor, MaxAge: a.options.MaxAge}
 	if current.cursor == 0 && current.failure == nil && a.hadFiles { // The files are not loaded yet, and may have any change.
 		required.AfterCursor, required.Size = batch.Genesis.Cursor, a.getRequiredSize(a.options.MaxBytes, getFullFileSize(a.options.MaxBytes))

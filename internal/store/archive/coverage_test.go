@@ -107,6 +107,8 @@ func TestEqualArchivesCoverEachOtherWhileTheyDropFiles(t *testing.T) {
 				if step%40 == 0 {
 					require.NoError(t, lagging.runArchive())
 				}
+				require.NoError(t, f.copyFiles(lagging.archive))
+				require.False(t, f.archive.GetStats().HasUnfitOffer, "step %d", step)
 				require.True(t, f.coversArchive(lagging) && lagging.coversArchive(f), "step %d", step)
 			}
 			require.Greater(t, f.archive.GetStats().OldestCursor, uint64(200))

@@ -68,7 +68,7 @@ func (a *Archive) ListFiles(_ context.Context, spans []Span) (Listing, error) {
 	}
 	listing.Backlog, listing.IsArchiving = a.GetBacklog()
 	if len(spans) > 0 {
-		listing.Required = a.getRequiredExtent(current, head)
+		listing.Required = a.getRequiredExtent(current)
 	}
 	for _, file := range current.files {
 		if spanSet(spans).findNewestCursor(file.Span) != 0 {

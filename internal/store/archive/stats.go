@@ -15,7 +15,7 @@ type Stats struct {
 	DiskBytes int64
 	// LacksSpace is true if the free space, and not a limit of the options, decides what is kept, or did so within recopyDelay.
 	LacksSpace bool
-	// HasUnfitOffer is true if another voter has changes that this archive lacks only because of the free space.
+	// HasUnfitOffer is true if the free space keeps this archive from covering that of another voter.
 	HasUnfitOffer bool
 	// IsLimitedByMaxBytes is true if the archive lacks changes that are younger than MaxAge because of MaxBytes.
 	IsLimitedByMaxBytes bool
@@ -50,13 +50,13 @@ func (a *Archive) GetStats() Stats {
 	current := a.published.Load()
 	stats := Stats{
 		OldestCursor: current.durableCursor, Failure: current.failure, FailureCount: current.failureCount,
-		LacksSpace: current.lacksSpace || current.hasUnfitOffer, HasUnfitOffer: current.hasUnfitOffer, EvictedCursorCount: current.evictedCursorCount,
+		LacksSpace: current.lacksSpace || current.hasUnfitOffer, HasUnfitOffer: current.isDiskTooSmall(), EvictedCursorCount: current.evictedCursorCount,
 		PendingCursorCount: current.listPendingSpans(head).countCursors(), SilentSourceCount: current.silentSourceCount,
 		DamagedFileCount: len(current.unread), Gaps: current.gaps,
 	}
 	stats.HasPendingCopy = stats.PendingCursorCount > 0 || a.options.MaxBytes > 0 && (current.isNew || current.isStarting(head))
-	stats.Coverage = coverage.Summary{Held: a.getHeldExtent(current, head), Required: a.getRequiredExtent(current, head)}
-	stats.IsNewDiskTooSmall, stats.IsLimitedByMaxBytes = current.isNew && current.isDiskTooSmall(), head.Uptime < current.oversizeUptime
+	stats.Coverage = coverage.Summary{Held: a.getHeldExtent(current, head), Required: a.getRequiredExtent(current)}
+	stats.IsNewDiskTooSmall, stats.IsLimitedByMaxBytes = current.isNew && stats.HasUnfitOffer, head.Uptime < current.oversizeUptime
 	stats.Backlog, _ = a.GetBacklog()
 	if current.unfinished != nil {
 		stats.TruncatedCursor = current.unfinished.truncatedCursor
