@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync"
 	"time"
 
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/replica/tree"
 	"github.com/dosmark/tidemark/internal/store"
-	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
@@ -44,15 +44,12 @@ func (n *Replicator) catchUpFromPeer(ctx context.Context, peer *peerpb.Peer) err
 	}
 	n.catchUpSource.Store(source.Peer)
 	ctx, cancel := context.WithCancelCause(ctx)
+	var group sync.WaitGroup
+	defer group.Wait()
 	defer n.feed.Wait()
 	defer cancel(nil)
 	// The subscription must exceed the write rate, which ClassBulk may never reach on a path with jitter.
-	subscribe := func() {
-		n.feed.Subscribe(ctx, newTarget(source.Peer, transport.ClassJournal), false, func(err error) {
-			n.recordFeedFailure(err)
-			cancel(err)
-		})
-	}
+	subscribe := func() { n.subscribeToPeer(ctx, &group, source.Peer, tree.ModePush, cancel) }
 	if head := n.options.Store.GetHead(); !head.LacksRequests && !tree.NeedsSnapshot(head.Index, source) {
 		subscribe()
 	} else if err := n.installSnapshot(ctx, source, subscribe); err != nil {

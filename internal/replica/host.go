@@ -122,8 +122,7 @@ func (n *Replicator) receiveReports(ctx context.Context, connection *grpc.Client
 }
 
 func (h *treeHost) SubscribeToPeer(peer *peerpb.Peer, mode tree.Mode, onFailure func(error)) tree.Subscription {
-	return h.node.feed.Subscribe(h.ctx, newTarget(peer, transport.ClassJournal), mode == tree.ModeAnnounce, func(err error) {
-		h.node.recordFeedFailure(err)
+	return h.node.subscribeToPeer(h.ctx, &h.group, peer, mode, func(err error) {
 		if mismatch, isMismatch := errors.AsType[*subscription.MismatchError](err); isMismatch {
 			h.node.requestAudit(mismatch)
 		}

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -22,6 +23,7 @@ func (c *testCluster) writeTrimmedEdits(count int, lacksBase bool) {
 	var startCursor uint64
 	for i := range count {
 		c.publishBatch(func() batch.Batch {
+			c.journal.AdvanceTime(50*time.Millisecond, time.Now()) // A replay is fast enough even on a busy machine.
 			base := c.journal.Records[formatKey(0)]
 			if i == count/4 {
 				if startCursor = base.Version; lacksBase {
@@ -79,6 +81,38 @@ func TestVoterBehindTheTrimPointReplaysDeltas(t *testing.T) {
 			require.NoError(t, voter.CatchUp(ctx, sources))
 			require.Equal(t, expectedSnapshotCount, voter.snapshotCount.Load())
 			require.Greater(t, voter.getHead().Index, c.voters[0].getHead().TrimIndex)
+		})
+	}
+}
+
+func TestOnlyANodeThatAppliesTooSlowlyPrefersASnapshot(t *testing.T) {
+	for name, hasSlowDisk := range map[string]bool{"slow disk": true, "slow link": false} {
+		t.Run(name, func(t *testing.T) {
+			c, dialer := startEditedCluster(t), new(faultyDialer)
+			replica := c.startReplica()
+			c.requireConverged(replica)
+			replica.stop()
+			c.writeTrimmedEdits(800, false) // The slow link needs 4 s for them.
+
+			dialer.isBroken.Store(true)
+			restarted := c.startReplicaOnDisk(replica.disk, func(options *Options) { options.Network.Dialer = dialer })
+			resume := make(chan struct{})
+			resumeDisk := sync.OnceFunc(func() { close(resume) })
+			defer resumeDisk()
+			replica.disk.SetHook(func(operation faultfs.Operation, _ string) error {
+				if hasSlowDisk && operation == faultfs.OperationWrite {
+					<-resume
+				}
+				return nil
+			})
+			dialer.isSlow.Store(!hasSlowDisk)
+			dialer.isBroken.Store(false)
+			if hasSlowDisk {
+				c.waitUntil("the replica ends its replay", func() bool { return restarted.replayResumesAt.Load() > 0 })
+				resumeDisk()
+			}
+			c.requireConverged(restarted)
+			require.Equal(t, hasSlowDisk, restarted.snapshotCount.Load() > 0)
 		})
 	}
 }

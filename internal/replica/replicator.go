@@ -112,8 +112,9 @@ type Replicator struct {
 	stagedOutageCount atomic.Uint64
 	// stagingDelay is nil before the first snapshot.
 	stagingDelay atomic.Pointer[stagingDelay]
-	// failedReplayIndex is the head at the last failure that recordFeedFailure has counted.
+	// The node replays no trimmed batch while its head is failedReplayIndex, or before the elapsed time replayResumesAt.
 	failedReplayIndex atomic.Uint64
+	replayResumesAt   atomic.Int64
 }
 
 // New returns a node that does nothing until Register and Run.
