@@ -56,6 +56,7 @@ Entries describe the code of their time; [`docs/`](../docs) describes today's. [
 - [The history checker](history-checker.md)
 - [Copying history files whole](history-files.md)
 - [Keeping the history while every disk and voter is replaced](history-rotation.md)
+- [When one archive makes another dispensable](history-coverage.md)
 - [The archive of saved changes](history.md)
 - [Plain JSON over the generated gateway](http-json.md)
 - [Identities that services already have](identities.md)

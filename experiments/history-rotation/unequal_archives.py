@@ -17,7 +17,15 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from rotate_voters import ALL_VOTERS, NEW_VOTERS, OLD_VOTERS, Cluster, Load, log_event, wait_until
+from rotate_voters import (
+    ALL_VOTERS,
+    NEW_VOTERS,
+    OLD_VOTERS,
+    Cluster,
+    Load,
+    log_event,
+    wait_until,
+)
 
 MIB = 1 << 20
 MIN_FREE_MIB = 256

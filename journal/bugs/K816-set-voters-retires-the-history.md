@@ -12,7 +12,7 @@
 - A listing that offers a change makes it pending before the copy starts. It stays pending if that voter then falls silent.
 - The start marker keeps the settled prefix, in a second field that the previous release ignores. So a restart needs no answer.
 
-The writer removes a running voter only when every running voter that remains has finished, and one has the disk space for all of it. A majority was too weak, since voters with a disabled archive could be part of it. A voter that is down is removed once half of the others have finished.
+The writer removes a running voter only when every running voter that remains has finished, and one [covers its archive](../history-coverage.md). A majority was too weak, since voters with a disabled archive could be part of it. A voter that is down is removed once half of the others have finished.
 `replace-voter` had no check at all, and now has the same one. `--abandon-history` waives it. The writer keeps that flag in memory, so after a failover the command must be repeated.
 
 A narrow link had the same effect as a partition, because each chunk timed out. That timeout now doubles, from 20 s to 320 s, and a listing has 5 s instead of 2 s.
@@ -26,12 +26,10 @@ A narrow link had the same effect as a partition, because each chunk timed out. 
 - After a restore from a file with one voter absent, all cursors before the restore stayed pending. A backup without history now settles them.
 
 A second review found that the repair for disk-limited archives took the absence of a warning for evidence. A disabled archive, one with a low `history.bytes`, or a voter that had just restarted released the removal, and up to 49 of 50 changes were lost.
-Now, while a remaining voter lacks space or has not compared its archive since its start, another must report `HasAllHistory`: its archive is enabled, and lacks no unexpired file that the others have listed to this process. `archive/offers_test.go` tests that flag.
-
-**Open.** The check accepts the remaining voters' own settings. One with a shorter `history.duration` counts as having all of the history (`TestArchiveWithAShorterMaxAgeDoesNotHaveAllOffers`, expected to fail), and if none lacks disk space, disabled archives or a low `history.bytes` on all of them stop nothing.
-By reading, a restarted voter that cannot reach the holder of the oldest files does not learn that it lacks space for them.
+Two more flags repaired that, but the remaining voters still judged themselves by their own settings: an exchange for voters with a shorter `history.duration` lost 100 of 100 changes.
+The comparison of the archives' extents has replaced those flags. [K1004](K1004-unreachable-holder-is-removed.md) had the same cause.
 
 **Cost.** A removal waits for the slowest new voter instead of the majority.
 
 **Test.** `archive.TestRandomCopiesLoseNoChangeThatAVoterHad` replaces disks and exchanges voters as soon as the checks pass, with errors, delays, empty answers and crashes. 500 seeds erased 4,318 disks and lost nothing (`-copy-seeds`).
-`archive/completeness_test.go` and `consensus/retirement_test.go` have the single rules, with mutations. `TestRemovalWaitsUntilEveryNewVoterHasTheHistory` replaces the test that accepted a majority.
+`archive/completeness_test.go` and `consensus/retirement_test.go` have the single rules, with mutations, and `archive/coverage_test.go` has the comparison. `TestRemovalWaitsUntilEveryNewVoterHasTheHistory` replaces the test that accepted a majority.

@@ -9,8 +9,8 @@
 **Fix.** While a [copy is pending](K816-set-voters-retires-the-history.md), `/readyz?strict` fails, `verify` reports that the voter lags, `status` warns, `admin voters` says `copying history`, and `tidemark_archive_pending_cursors` counts what remains.
 `all-voters` fails on every voter meanwhile. It also ignored a voter that ran but was not admitted, so a disruption budget allowed a second eviction; it now requires admission.
 
-A review then lost 19 of 20 changes with new disks that were too small. A voter that starts on an empty disk now stays pending while the files that do not fit exceed half of its archive's size.
-Only a new disk does, because failing the probe on every disk-limited voter would block upgrades. That state does not outlast a restart of the voter; the warning and the alert do.
+A review then lost 19 of 20 changes with new disks that were too small. A voter that starts on an empty disk now stays pending while its disk is too small; see [K1003](K1003-smaller-disks-lose-history.md).
+Only a new disk does, because failing the probe on every disk-limited voter would block upgrades.
 
 **Cost.** A voter with a new disk is strictly ready only after the copy, which takes up to an hour for 30 GiB. On Kubernetes, no voter can be evicted during that time. It counts toward the quorum as early as before.
 
