@@ -135,7 +135,7 @@ type sessionFeedback struct {
 	bulkEndTime time.Duration
 	requestTime time.Duration
 	feed        feedDelay
-	// hasOwnLag is true if the latest live request got a Receipt. importEndTime is idleTimeout after the latest request of an import.
+	// hasOwnLag is true if the latest live request showed a lag that earns a Receipt. importEndTime is idleTimeout after the latest request of an import.
 	hasOwnLag     bool
 	importEndTime time.Duration
 }

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/flowlimit"
@@ -73,12 +74,11 @@ type flowController struct {
 	regions     regionLag
 	// commonFeedDelay is the latest result of feedbackSet.measureCommonFeedDelay.
 	commonFeedDelay time.Duration
-	// receipts wait until their batches are applied, in the order of those.
-	receipts []Receipt
+	// receipts wait until their batches are applied, in the order of those. withheldReceipts then wait until their node's lag is its own.
+	receipts, withheldReceipts, readyReceipts []Receipt
 
 	// orderedSize and appliedSize are running totals of Submission.Size. appliedSize <= orderedSize.
 	orderedSize, appliedSize int
-	appliedIndex             uint64
 	history                  batchHistory
 
 	// waitDurations is as in flowlimit.Status, until waitRecordTime.
@@ -98,6 +98,7 @@ func (f *flowController) advanceTime(now time.Duration) {
 	}
 	f.intervalEndTime = now + pacerInterval
 	f.commonFeedDelay = f.feedback.measureCommonFeedDelay(now)
+	f.withheldReceipts = slices.DeleteFunc(f.withheldReceipts, f.resolveReceipt)
 	load := f.feedback.measureLoad(now)
 	path := f.feedback.selectMeasurement(now)
 	f.hasOtherClients, f.liveRate = path != nil, load.unpacedRate
@@ -119,9 +120,9 @@ func (f *flowController) enqueueSubmission(submission *Submission, now time.Dura
 	client := submission.GetWriteClient(0).Decode()
 	f.feedback.observeSubmission(submission, client, &f.history, now)
 	session := f.feedback[submission.Session]
-	submission.needsReceipt = session.feed.isOwnLag(f.commonFeedDelay)
+	submission.needsReceipt = session.feed.isOwnLag(0)
 	if !submission.IsBulk { // A paced request has waited in its stream, which looks like a lag.
-		session.hasOwnLag = submission.needsReceipt
+		session.hasOwnLag = session.feed.isOwnLag(f.commonFeedDelay)
 	}
 	switch {
 	case submission.IsBulk:
@@ -224,7 +225,7 @@ func (f *flowController) recordSealed(index uint64, now time.Duration) {
 }
 
 func (f *flowController) recordApplied(index uint64, now time.Duration) {
-	f.appliedIndex = index
+	f.resolveAppliedReceipts(index)
 	f.history.recordApplied(index, now)
 	size := max(f.history.getRecord(index).orderedSize-f.appliedSize, 0)
 	f.appliedSize += size

@@ -16,8 +16,10 @@ const (
 	commonShareDivisor = 3
 	// maxFeedBaseLag exceeds the round trip to any node. It is the base of a session that starts while its node is behind.
 	maxFeedBaseLag = 300 * time.Millisecond
+	// maxCommonDelay is the common delay while no node forwards anything.
+	maxCommonDelay = time.Hour
 	// maxQueuedReceiptCount bounds the receipts that wait for one stream. Without one, a write stays in its window until its result.
-	maxQueuedReceiptCount = 256
+	maxQueuedReceiptCount = 1024
 )
 
 // Receipt replaces a result in the send window of a node that lags for a reason of its own. Results reach that node late,
@@ -34,6 +36,7 @@ type Receipt struct {
 type feedDelay struct {
 	// baseLag is the least upper bound of the lag so far, and delay the latest lower bound beyond it.
 	baseLag, delay time.Duration
+	appliedIndex   uint64
 	// forwardedSize counts the writes of about the last loadDuration.
 	forwardedSize admission.Window
 }
@@ -48,6 +51,7 @@ func (d *feedDelay) observeSubmission(submission *Submission, history *batchHist
 		d.baseLag = min(d.baseLag, getAge(submission.AppliedIndex))
 	}
 	d.delay = max(getAge(submission.AppliedIndex+1)-d.baseLag, 0)
+	d.appliedIndex = max(d.appliedIndex, submission.AppliedIndex)
 	d.forwardedSize.RecordCompleted(submission.Size)
 }
 
@@ -72,7 +76,7 @@ func (s feedbackSet) measureCommonFeedDelay(now time.Duration) time.Duration {
 			return feed.delay
 		}
 	}
-	return 0
+	return maxCommonDelay
 }
 
 // queueReceipt follows the ordering of submission. isInOpenBatch is false if all of its writes are in sealed batches.
@@ -87,15 +91,32 @@ func (f *flowController) queueReceipt(submission *Submission, isInOpenBatch bool
 	f.receipts = append(f.receipts, receipt)
 }
 
-// takeReceipts returns those whose batches the writer has applied.
-func (f *flowController) takeReceipts() []Receipt {
-	count := 0
-	for count < len(f.receipts) && f.receipts[count].index <= f.appliedIndex {
-		count++
+func (f *flowController) resolveAppliedReceipts(appliedIndex uint64) {
+	for len(f.receipts) > 0 && f.receipts[0].index <= appliedIndex {
+		if !f.resolveReceipt(f.receipts[0]) {
+			f.withheldReceipts = append(f.withheldReceipts, f.receipts[0])
+		}
+		f.receipts = f.receipts[1:]
 	}
-	taken := f.receipts[:count:count]
-	f.receipts = f.receipts[count:]
-	return taken
+}
+
+// resolveReceipt makes receipt ready, or finds it obsolete. After false it must be called again: a window
+// that has filled while the node's lag was common would otherwise stay full for that whole lag.
+func (f *flowController) resolveReceipt(receipt Receipt) (isResolved bool) {
+	session := f.feedback[receipt.Session]
+	if session == nil || receipt.index <= max(session.feed.appliedIndex, f.history.firstIndex) {
+		return true
+	}
+	isOwnLag := session.feed.isOwnLag(f.commonFeedDelay)
+	if isOwnLag {
+		f.readyReceipts = append(f.readyReceipts, receipt)
+	}
+	return isOwnLag
+}
+
+func (f *flowController) takeReceipts() (receipts []Receipt) {
+	receipts, f.readyReceipts = f.readyReceipts, nil
+	return receipts
 }
 
 func sendReceipts(receipts []Receipt) {

@@ -11,4 +11,4 @@ A lag that the nodes with most of the writes share gets no receipts, because it 
 
 **Cost.** One additive field, and one small message for each forwarded one while a node lags. A writer or a node of 0.4.0 behaves as before.
 
-**Tests.** `sim.TestNodeThatCatchesUpRefusesNoWrite`, `sim.TestPeakIsNotRefusedAfterAStall`, `voter.TestWriterSendsAReceiptToAForwarderThatLags` and `forward/receipt_test.go`.
+**Tests.** `sim.TestNodeThatCatchesUpRefusesNoWrite`, `sim.TestPeakIsNotRefusedAfterAStall`, `sim.TestWithheldReceiptsBlockNoWindowForTheWholeLag`, `voter.TestWriterSendsAReceiptToAForwarderThatLags` and `forward/receipt_test.go`.

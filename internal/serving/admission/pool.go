@@ -101,6 +101,17 @@ func (g Grant) Release() {
 	p.grantWaiters()
 }
 
+// GetCost returns the number of units.
+func (g Grant) GetCost() int64 { return g.cost }
+
+// Shrink releases the units beyond cost.
+func (g *Grant) Shrink(cost int64) {
+	if cost < g.cost {
+		Grant{g.account, g.cost - cost}.Release()
+		g.cost = cost
+	}
+}
+
 // GetUsedCount returns the units that all clients hold.
 func (p *Pool) GetUsedCount() int64 { return p.usedCount.Load() }
 

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
@@ -25,6 +26,9 @@ const (
 
 	// With busyPendingCount requests pending, the next ones arrive within a millisecond, and a message waits for them.
 	busyPendingCount = 256
+	// deltaSuspension is how long a node sends whole values after the writer has lacked a base. The bases of a
+	// node that is behind are older than the writer's history, and each miss ends the stream (K1002).
+	deltaSuspension = 10 * time.Second
 )
 
 // gatherLimits holds how long such a message waits, and for how many requests. Each message wakes
@@ -50,6 +54,8 @@ type Options struct {
 type Forwarder struct {
 	options        Options
 	encodingBudget encodingBudget
+	// deltaResumeTime is the time.Duration from which values may be deltas.
+	deltaResumeTime atomic.Int64
 
 	mutex   sync.Mutex
 	session *Session
@@ -121,6 +127,9 @@ func (f *Forwarder) GetResultAge() time.Duration {
 func (f *Forwarder) submitRequest(request Request, callback func(Result)) (sequence uint64) {
 	head := f.options.Store.GetHead()
 	request.FingerprintKey = txn.GetFingerprintKey(head.State)
+	if f.options.Clock.GetElapsed() < time.Duration(f.deltaResumeTime.Load()) {
+		request.Rights = nil
+	}
 	f.encodeOnArrival(&request)
 	pending := newPendingRequest(request, callback)
 	f.updateSession(func(session *Session) {

@@ -3,8 +3,12 @@ package forward
 import (
 	"time"
 
+	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
+
+// valueRetention is how long a request with a receipt keeps its values. A change of the schemas within that time still lets its caller repeat it.
+const valueRetention = 500 * time.Millisecond
 
 // ObserveReceipt takes the requests of receipt out of their windows, whose latency then excludes this node's own lag (K869).
 // Their results still come from the journal. A node that has applied no batch for SendTimeout could not answer further writes, and ignores receipt.
@@ -31,4 +35,12 @@ func (s *Session) discardReceipt(pending *pendingRequest) {
 		pending.hasReceipt = false
 		s.addPendingSize(pending, pending.size)
 	}
+}
+
+// releaseValues frees most of the memory of a request with a receipt, so that a node can wait for the results of its whole lag (K1001).
+// The transaction can never be sent again: only a close of its ID remains of the write.
+func (p *pendingRequest) releaseValues() {
+	p.Transaction = txn.OmitValues(p.Transaction, func(*txn.Operation) bool { return true })
+	p.write, p.UnsortedPush, p.encoded, p.lacksValues = newCloseRequest(p.write), nil, encodedTransaction{}, true
+	p.OnValuesReleased(p.Transaction)
 }

@@ -47,6 +47,9 @@ type Request struct {
 	Rights ReadRights
 	// IsOutdated, if not nil, reports whether the machine has been restored since the client connected.
 	IsOutdated func() bool
+	// OnValuesReleased, if not nil, lets the forwarder drop the values of Transaction while a node that is behind waits for the result.
+	// It receives what is left, at most once and before the result. It runs under the Forwarder's lock, and must not block.
+	OnValuesReleased func(remaining *txn.Transaction)
 	// ID, if not empty, makes every attempt of Client return the result of the first.
 	ID string
 	// FingerprintKey is txn.GetFingerprintKey of the node's state. A Forwarder sets it.

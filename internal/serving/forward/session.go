@@ -90,6 +90,8 @@ type pendingRequest struct {
 	mayBeDeferred bool
 	// hasReceipt is true once the writer has reported that the request has left the path. It then counts toward no window, and is not resent in that epoch.
 	hasReceipt bool
+	// lacksValues is true after releaseValues.
+	lacksValues bool
 	// isSent is true if a copy was sent in the epoch of Session.applied, and so may be ordered.
 	isSent bool
 	// isAnswered is true for the close of a request whose caller has its result.
@@ -329,7 +331,7 @@ func (s *Session) endEpoch(cause *batch.EpochCause) {
 		// After a failure a write is not resent, since its sync may be what failed (I3).
 		failure := pending.storageFailure
 		mayResend := cause.Planned || pending.isRepeatable()
-		if failure == nil && !mayResend {
+		if failure == nil && (!mayResend || pending.lacksValues) {
 			failure = fmt.Errorf("%w: %s", ErrWriterChanged, cause.Reason)
 		}
 		if failure == nil || s.failWrite(pending, failure) {
@@ -385,6 +387,10 @@ func (s *Session) Tick(now time.Duration) {
 		switch age := now - pending.startTime; {
 		case age >= ResultTimeout, pending.sendTime == 0 && !pending.isSent && age >= SendTimeout && s.lacksConnection(pending.class, now):
 			s.abandonRequest(pending, ErrUnavailable)
+		case pending.hasReceipt:
+			if age >= valueRetention && pending.OnValuesReleased != nil && !pending.lacksValues {
+				pending.releaseValues()
+			}
 		case s.windows[pending.class].isOverdue(pending, now):
 			s.enqueueRequest(pending)
 		}

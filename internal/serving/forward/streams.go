@@ -6,7 +6,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/compression"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
@@ -61,6 +63,9 @@ func (f *Forwarder) maintainStream(ctx context.Context, connection *grpc.ClientC
 	for attempt := 0; attempt < maxStreamAttempts && ctx.Err() == nil; attempt++ {
 		err := f.runStream(ctx, peerpb.NewForwardingClient(connection), class, epoch)
 		f.options.Logger.Debug("stream to the writer ended", "target", connection.Target(), "epoch", epoch, "error", err)
+		if status.Convert(err).Message() == batch.ErrBaseMissing.Error() {
+			f.deltaResumeTime.Store(int64(f.options.Clock.GetElapsed() + deltaSuspension))
+		}
 		f.updateSession(func(session *Session) {
 			if class != progressClass && session.GetApplied().Epoch == epoch {
 				session.ResendAll()

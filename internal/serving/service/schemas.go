@@ -57,18 +57,21 @@ func (s *Service) submitValidated(ctx context.Context, request forward.Request, 
 		onResult(forward.NewUnorderedResult(&request, err))
 		return
 	}
-	submitted := request // A copy that is never modified needs no allocation of its own.
-	s.options.Forwarder.Submit(submitted, func(result forward.Result) {
-		if !errors.Is(result.Err, forward.ErrSchemaChanged) {
-			grant.Release()
-			onResult(s.explainViolation(submitted.Transaction, submitted.SchemaCheck, result))
+	submitted := &submittedWrite{request: request, grant: grant}
+	if grant.GetCost() > minPendingWriteSize {
+		request.OnValuesReleased = submitted.releaseValues
+	}
+	s.options.Forwarder.Submit(request, func(result forward.Result) {
+		if !errors.Is(result.Err, forward.ErrSchemaChanged) || submitted.lacksValues {
+			submitted.grant.Release()
+			onResult(s.explainViolation(submitted.request.Transaction, submitted.request.SchemaCheck, result))
 			return
 		}
 		go func() { // This callback must not block.
 			ctx, cancel := withDefaultTimeout(ctx)
 			defer cancel()
-			result := s.writeValidated(ctx, submitted)
-			grant.Release()
+			result := s.writeValidated(ctx, submitted.request)
+			submitted.grant.Release()
 			onResult(result)
 		}()
 	})

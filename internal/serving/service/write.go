@@ -101,8 +101,25 @@ func (s *Service) admitWrite(ctx context.Context, request *WriteRequest, minSize
 	if request.Lease != nil {
 		client += leaseAccountSuffix
 	}
-	size := request.Transaction.SizeVT() + txn.CountElements(request.Transaction)*wire.MessageOverhead
-	return s.options.Admission.PendingWrites.TryAcquire(client, int64(max(size, minSize)))
+	return s.options.Admission.PendingWrites.TryAcquire(client, estimateWriteMemory(request.Transaction, minSize))
+}
+
+func estimateWriteMemory(transaction *txn.Transaction, minSize int) int64 {
+	return int64(max(transaction.SizeVT()+txn.CountElements(transaction)*wire.MessageOverhead, minSize))
+}
+
+// submittedWrite is what SubmitWrite holds until the result.
+type submittedWrite struct {
+	request forward.Request
+	grant   admission.Grant
+	// lacksValues is true once request cannot be repeated.
+	lacksValues bool
+}
+
+// releaseValues implements forward.Request.OnValuesReleased.
+func (w *submittedWrite) releaseValues(remaining *txn.Transaction) {
+	w.request.Transaction, w.request.UnsortedPush, w.lacksValues = remaining, nil, true
+	w.grant.Shrink(estimateWriteMemory(remaining, minPendingWriteSize))
 }
 
 // PreviewWrite checks request as Write does but, instead of sending it, calls

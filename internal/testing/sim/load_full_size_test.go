@@ -116,3 +116,21 @@ func TestSlowRelaysProlongNoOverload(t *testing.T) {
 	require.Equal(t, before.refusedCount, after.refusedCount)
 	require.Less(t, after.p99, maxHealthyP99)
 }
+
+// K869. While the other node is almost idle, the lagging one forwards most of the writes, and gets no receipts.
+func TestWithheldReceiptsBlockNoWindowForTheWholeLag(t *testing.T) {
+	const rate = fullSizeRate / 6
+	c := startLoadCluster(t, 3*rate)
+	clients := openClients{c.startOpenClient(c.gateways[1], "current", 4*recordSize, rate), c.startOpenClient(c.gateways[3], "lagging", 4*recordSize, rate)}
+	c.runFor(2 * time.Second)
+	c.gateways[3].link.idleTime = c.now + 2500*time.Millisecond
+	c.gateways[3].link.rate = 1.5 * rate
+	c.runFor(3 * time.Second)
+	clients[0].rate = rate / 100
+	c.runFor(1500 * time.Millisecond)
+	clients[0].rate = rate
+	c.runFor(time.Second)
+	refusedCount := clients[1].refusedCount
+	c.runFor(2 * time.Second)
+	require.Equal(t, refusedCount, clients[1].refusedCount)
+}
