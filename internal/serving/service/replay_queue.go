@@ -55,6 +55,10 @@ func (w *Watch) newReplay() *replay {
 
 // readPage returns the changes from start on. The caller releases the grant once it has encoded them.
 func (r *replay) readPage(ctx context.Context, start archive.Position) (archive.Page, admission.Grant, error) {
+	// The client has received changes that a restore has lost. Its own query would fail, but a shared page may skip the whole gap.
+	if gap := archive.GetRestoreGap(r.service.options.Store.GetHead()); gap.AfterCursor+1 < start.Cursor && start.Cursor <= gap.LastCursor {
+		return archive.Page{}, admission.Grant{}, archive.ErrNotArchived
+	}
 	for {
 		request := &pageRequest{replay: r, start: start, shared: make(chan *archive.Page, 1)}
 		grant, isTaken, err := r.service.replays.waitForMemory(ctx, request)

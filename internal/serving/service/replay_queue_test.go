@@ -15,11 +15,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/lineage"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/serving/admission"
+	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/store/archive"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 const replayCount, replayedRoundCount = 20, 4
@@ -121,4 +125,28 @@ func TestReplaysOfLargeValuesShareNoMoreThanThePagesMemory(t *testing.T) {
 		return nil
 	})
 	require.GreaterOrEqual(t, readCount, replayCount/4)
+}
+
+// K1015. The archive answers each query with an empty page, like the shared query of the idle watch, which skips the gap.
+func TestWatchFromWithinARestoreGapSharesNoPage(t *testing.T) {
+	t.Parallel()
+	node := startQueuedArchive(t)
+	gap := lineage.Gap{SourceCursor: node.options.FirstCursor - 1, StartCursor: node.saveTrimmedChange(t)}
+	err := node.Forwarder.Write(node.ctx, forward.Request{StateUpdate: peerpb.NewStateUpdate(gap.EncodeRow())}).Err
+	require.NoError(t, err)
+	openWatch := func(firstCursor uint64) testWatch {
+		options, ready := node.options, syncutil.NewWakeup()
+		options.FirstCursor = firstCursor
+		watch, err := node.Service.OpenWatch(node.ctx, options, ready.Notify)
+		require.NoError(t, err)
+		t.Cleanup(watch.Close)
+		return testWatch{watch, node.ctx, ready}
+	}
+	idle, changed := openWatch(gap.SourceCursor+1), openWatch(gap.SourceCursor+2)
+	idle.collectThrough(t, node.resumeReads(t))
+	testnode.WaitUntil(t, "the read of the archive has ended", func() bool {
+		_, err = changed.Poll()
+		return !changed.IsFetching()
+	})
+	require.ErrorIs(t, err, store.ErrTrimmed)
 }
