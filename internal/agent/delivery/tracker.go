@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 const DeadlineTolerance = time.Second
 
 // Tracker turns the views of a mirror into snapshots. The zero value is ready to use, by one goroutine.
+//
+// While the mirror cannot tell whether the TTL of a key has passed, the consumers keep the record that they have of it, until that record's TTLDeadline.
 type Tracker struct {
 	// AllowStale makes each snapshot count as current, unless a staleness bound covers it.
 	AllowStale bool
@@ -25,14 +28,16 @@ type Tracker struct {
 	// expiryTimes holds, for each key with a TTL, when to ask the mirror about it again.
 	expiryTimes map[string]time.Time
 	nextExpiry  time.Time
-	// hasTTL is true for the keys of expiryTimes for which a view has shown the remaining TTL, or that inheritExpiry has omitted.
-	hasTTL map[string]bool
-	// isWithheld is true for the keys that are omitted because the consumers may lack their values, and not because their TTL is known to have passed.
+	// isWithheld is true for the keys of expiryTimes whose record the consumers have not received, because no view has shown its TTL.
 	isWithheld map[string]bool
-	// retainedRecords holds what the consumers have in place of an omitted key's record, until its own TTLDeadline.
-	retainedRecords map[string]*recordset.Record
-	// omittedKeys, in order, are those whose TTL has passed on this process's clock, while the mirror cannot tell. A later view decides about them again.
+	// omittedKeys, in order, are those that are withheld, or whose TTL has passed on this process's clock while the mirror cannot tell. A later view decides about them again.
 	omittedKeys []string
+}
+
+// ttlSource is the part of a client.View that applyEvents needs.
+type ttlSource interface {
+	Get(key string) (client.Record, error)
+	GetTTL(key string) (remainingTTL time.Duration, exists bool, _ error)
 }
 
 // GetNextExpiry returns the time at which ApplyView needs a new view because a TTL ends, or the zero time.
@@ -40,18 +45,31 @@ func (t *Tracker) GetNextExpiry() time.Time { return t.nextExpiry }
 
 // ApplyView returns the snapshot of view, which was taken no earlier than startTime.
 func (t *Tracker) ApplyView(view client.View, startTime time.Time) *Snapshot {
-	isFirstView, previous := view.ClusterID != t.view.ClusterID, *t
+	isFirstView := view.ClusterID != t.view.ClusterID
 	if isFirstView {
-		t.view, t.records, t.expiryTimes = client.View{}, recordset.Set{}, map[string]time.Time{}
-		t.hasTTL, t.isWithheld, t.retainedRecords = map[string]bool{}, map[string]bool{}, map[string]*recordset.Record{}
+		t.view = client.View{}
 	}
-	isChanged, builder := isFirstView, recordset.NewBuilder(t.records)
-	for _, event := range view.ListChanges(t.view) {
-		isChanged = true
+	t.applyEvents(view, view.ListChanges(t.view), isFirstView, startTime)
+	t.view, t.snapshot.Position, t.snapshot.StalenessBound = view, view.GetPosition(), view.GetStalenessBound()
+	staleness, isKnown := view.GetStaleness()
+	if t.AllowStale && t.snapshot.StalenessBound == 0 {
+		staleness, isKnown = 0, true
+	}
+	if isKnown && !t.snapshot.HasUnknownTTL {
+		t.snapshot.SafeTime = startTime.Add(-staleness)
+	}
+	return new(t.snapshot)
+}
+
+// applyEvents updates the records of the snapshot. In the first view of a cluster, events has every key.
+func (t *Tracker) applyEvents(view ttlSource, events []client.Event, isFirstView bool, now time.Time) {
+	if isFirstView {
+		t.records, t.expiryTimes, t.isWithheld = recordset.Set{}, map[string]time.Time{}, map[string]bool{}
+	}
+	isChanged, builder := isFirstView || len(events) > 0, recordset.NewBuilder(t.records)
+	for _, event := range events {
 		delete(t.expiryTimes, event.Key)
-		delete(t.hasTTL, event.Key)
 		delete(t.isWithheld, event.Key)
-		delete(t.retainedRecords, event.Key)
 		if event.Deleted {
 			builder.DeleteRecord(event.Key)
 			continue
@@ -59,14 +77,11 @@ func (t *Tracker) ApplyView(view client.View, startTime time.Time) *Snapshot {
 		remainingTTL, _, err := view.GetTTL(event.Key)
 		read, _ := view.Get(event.Key) // Beyond a staleness bound, this misses only a lease without a TTL.
 		record := &recordset.Record{Key: event.Key, Value: event.Value, Version: event.Cursor, HasLease: read.HasLease || err != nil || remainingTTL > 0}
-		if remainingTTL > 0 {
-			record.TTLDeadline = startTime.Add(remainingTTL).UnixMilli()
-		}
-		if err != nil && isFirstView {
-			t.scheduleExpiry(event.Key, t.inheritExpiry(&previous, record, startTime))
-		} else if err != nil || remainingTTL > 0 {
-			t.hasTTL[event.Key] = err == nil
-			t.scheduleExpiry(event.Key, startTime.Add(remainingTTL))
+		if err != nil {
+			t.scheduleExpiry(event.Key, t.inheritExpiry(record, now))
+		} else if remainingTTL > 0 {
+			record.TTLDeadline = now.Add(remainingTTL).UnixMilli()
+			t.scheduleExpiry(event.Key, now.Add(remainingTTL))
 		}
 		builder.PutRecord(record)
 	}
@@ -74,7 +89,7 @@ func (t *Tracker) ApplyView(view client.View, startTime time.Time) *Snapshot {
 		t.records = builder.Build()
 		builder = recordset.NewBuilder(t.records)
 	}
-	expiredKeys, updatedRecords, areTTLsKnown := t.takeExpiredKeys(view, startTime)
+	expiredKeys, updatedRecords, areTTLsKnown := t.takeExpiredKeys(view, now)
 	for _, record := range updatedRecords {
 		builder.PutRecord(record)
 	}
@@ -86,81 +101,69 @@ func (t *Tracker) ApplyView(view client.View, startTime time.Time) *Snapshot {
 	}
 	var omittedKeys []string
 	if !areTTLsKnown {
-		omittedKeys, _ = t.listOverdueKeys(startTime)
+		omittedKeys, _ = t.listOverdueKeys(now)
 	}
-	if t.dropExpiredRetainedRecords(startTime) || isChanged || !slices.Equal(omittedKeys, t.omittedKeys) {
-		t.startGeneration(omittedKeys)
+	if isChanged || t.needsGeneration(omittedKeys, now) {
+		t.startGeneration(omittedKeys, now)
 	}
 	t.snapshot.HasUnknownTTL = !areTTLsKnown
-	t.view, t.snapshot.Position, t.snapshot.StalenessBound = view, view.GetPosition(), view.GetStalenessBound()
-	staleness, isKnown := view.GetStaleness()
-	if t.AllowStale && t.snapshot.StalenessBound == 0 {
-		staleness, isKnown = 0, true
-	}
-	if isKnown && areTTLsKnown {
-		t.snapshot.SafeTime = startTime.Add(-staleness)
-	}
-	return new(t.snapshot)
 }
 
-// inheritExpiry returns the expiry time of a record whose TTL the first view of a cluster cannot tell, as after a restore, and sets its TTLDeadline if that is known.
-// The consumers keep what they have, and get no other value, since its TTL may have passed. previous is t before that view.
-func (t *Tracker) inheritExpiry(previous *Tracker, record *recordset.Record, now time.Time) time.Time {
-	key := record.Key
-	delivered := previous.snapshot.Records.GetRecord(key)
-	switch {
-	case delivered != nil && delivered.Version == record.Version:
-		if record.TTLDeadline = delivered.TTLDeadline; !previous.hasTTL[key] {
-			return now
-		}
-		t.hasTTL[key] = true
-		return previous.expiryTimes[key]
-	case previous.snapshot.Generation != 0:
-	case t.ReadInherited == nil:
+// inheritExpiry returns the expiry time of a record whose TTL the view cannot tell. If the consumers have that record, it keeps their TTLDeadline.
+// Otherwise it is withheld, unless they have nothing at all, since Snapshot.HasUnknownTTL keeps them from enforcing their first records.
+func (t *Tracker) inheritExpiry(record *recordset.Record, now time.Time) time.Time {
+	delivered := t.snapshot.Records.GetRecord(record.Key) // A file has no version, and an equal value may have been put again with another TTL.
+	if delivered != nil && delivered.Version == record.Version && bytes.Equal(delivered.Value, record.Value) {
+		record.TTLDeadline = delivered.TTLDeadline
+	} else if t.snapshot.Generation != 0 || t.ReadInherited != nil {
+		t.isWithheld[record.Key] = true
+	}
+	if record.TTLDeadline == 0 {
 		return now
-	default:
-		delivered = t.ReadInherited(key) // Even an equal value may have been put again with another TTL.
 	}
-	t.hasTTL[key], t.isWithheld[key] = true, true
-	if delivered != nil {
-		t.retainedRecords[key] = delivered
-	}
-	return now
+	return time.UnixMilli(record.TTLDeadline)
 }
 
-// dropExpiredRetainedRecords reports whether the TTL of a retained record has passed at now.
-func (t *Tracker) dropExpiredRetainedRecords(now time.Time) (isChanged bool) {
-	for key, record := range t.retainedRecords {
-		if record.TTLDeadline != 0 && record.TTLDeadline <= now.UnixMilli() {
-			delete(t.retainedRecords, key)
-			isChanged = true
-		}
+// getRetainedRecord returns the record of key that the consumers have, or nil if they have none or its TTL has passed at now.
+func (t *Tracker) getRetainedRecord(key string, now time.Time) *recordset.Record {
+	record := t.snapshot.Records.GetRecord(key)
+	if t.snapshot.Generation == 0 && t.ReadInherited != nil {
+		record = t.ReadInherited(key)
 	}
-	return isChanged
+	if record != nil && record.TTLDeadline != 0 && record.TTLDeadline <= now.UnixMilli() {
+		return nil
+	}
+	return record
+}
+
+// needsGeneration reports whether the snapshot omits other keys than omittedKeys, or retains a record whose TTL has passed at now.
+func (t *Tracker) needsGeneration(omittedKeys []string, now time.Time) bool {
+	return !slices.Equal(omittedKeys, t.omittedKeys) || slices.ContainsFunc(omittedKeys, func(key string) bool {
+		return t.getRetainedRecord(key, now) != t.snapshot.Records.GetRecord(key)
+	})
 }
 
 // OmitExpiredKeys replaces ApplyView while the mirror refuses views. It returns the last snapshot without the keys whose TTL has passed
 // at now, or nil if no further TTL has. nextExpiry is the next end of a TTL, or the zero time.
 func (t *Tracker) OmitExpiredKeys(now time.Time) (_ *Snapshot, nextExpiry time.Time) {
 	omittedKeys, nextExpiry := t.listOverdueKeys(now)
-	isChanged := t.dropExpiredRetainedRecords(now)
-	for _, record := range t.retainedRecords {
-		if expiry := time.UnixMilli(record.TTLDeadline); record.TTLDeadline != 0 && (nextExpiry.IsZero() || expiry.Before(nextExpiry)) {
-			nextExpiry = expiry
+	for _, key := range omittedKeys {
+		if record := t.getRetainedRecord(key, now); record != nil && record.TTLDeadline != 0 && (nextExpiry.IsZero() || record.TTLDeadline < nextExpiry.UnixMilli()) {
+			nextExpiry = time.UnixMilli(record.TTLDeadline)
 		}
 	}
-	if !isChanged && slices.Equal(omittedKeys, t.omittedKeys) {
+	if !t.needsGeneration(omittedKeys, now) {
 		return nil, nextExpiry
 	}
-	t.startGeneration(omittedKeys)
+	t.startGeneration(omittedKeys, now)
 	return new(t.snapshot), nextExpiry
 }
 
-// listOverdueKeys returns, in order, the keys whose TTL has passed at now according to an earlier view.
+// listOverdueKeys returns, in order, the withheld keys, and those whose TTL has passed at now according to an earlier view.
 func (t *Tracker) listOverdueKeys(now time.Time) (keys []string, nextExpiry time.Time) {
 	for key, expiry := range t.expiryTimes {
 		switch {
-		case !t.hasTTL[key]:
+		case !t.isWithheld[key] && t.records.GetRecord(key).TTLDeadline == 0:
 		case !now.Before(expiry):
 			keys = append(keys, key)
 		case nextExpiry.IsZero() || expiry.Before(nextExpiry):
@@ -171,10 +174,10 @@ func (t *Tracker) listOverdueKeys(now time.Time) (keys []string, nextExpiry time
 	return keys, nextExpiry
 }
 
-func (t *Tracker) startGeneration(omittedKeys []string) {
+func (t *Tracker) startGeneration(omittedKeys []string, now time.Time) {
 	builder := recordset.NewBuilder(t.records)
 	for _, key := range omittedKeys {
-		if retained := t.retainedRecords[key]; retained != nil {
+		if retained := t.getRetainedRecord(key, now); retained != nil {
 			builder.PutRecord(retained)
 		} else {
 			builder.DeleteRecord(key)
@@ -197,7 +200,7 @@ func (t *Tracker) scheduleExpiry(key string, expiry time.Time) {
 
 // takeExpiredKeys finds the keys that have ended although their deletion has not arrived, as in an outage.
 // updatedRecords are those whose TTLDeadline was unknown or too early.
-func (t *Tracker) takeExpiredKeys(view client.View, now time.Time) (keys []string, updatedRecords []*recordset.Record, areAllKnown bool) {
+func (t *Tracker) takeExpiredKeys(view ttlSource, now time.Time) (keys []string, updatedRecords []*recordset.Record, areAllKnown bool) {
 	if t.nextExpiry.IsZero() || now.Before(t.nextExpiry) {
 		return nil, nil, true
 	}
@@ -210,7 +213,6 @@ func (t *Tracker) takeExpiredKeys(view client.View, now time.Time) (keys []strin
 		remainingTTL, exists, err := view.GetTTL(key)
 		if err == nil {
 			delete(t.isWithheld, key)
-			delete(t.retainedRecords, key)
 		}
 		if err == nil && !exists {
 			keys = append(keys, key)
@@ -224,7 +226,6 @@ func (t *Tracker) takeExpiredKeys(view client.View, now time.Time) (keys []strin
 			updatedRecords = append(updatedRecords, &updated)
 		}
 		areAllKnown = areAllKnown && err == nil
-		t.hasTTL[key] = t.hasTTL[key] || err == nil
 		t.scheduleExpiry(key, now.Add(remainingTTL))
 	}
 	return keys, updatedRecords, areAllKnown

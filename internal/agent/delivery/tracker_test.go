@@ -10,71 +10,94 @@ import (
 	"github.com/dosmark/tidemark/internal/mirror/recordset"
 )
 
-// K835.
-func TestRestoreNeitherReturnsAnEndedKeyNorExtendsATTL(t *testing.T) {
-	now := time.Unix(1_000_000, 0)
-	builder := recordset.NewBuilder(recordset.Set{})
-	builder.PutRecord(&recordset.Record{Key: "running", Version: 1})
-	previous := Tracker{
-		snapshot: Snapshot{Records: builder.Build(), Generation: 1},
-		hasTTL:   map[string]bool{"running": true}, expiryTimes: map[string]time.Time{"running": now.Add(time.Minute)},
+var startTime = time.Unix(1_000_000, 0)
+
+// fakeView has the remaining TTL of each key whose TTL is known, which is 0 for a permanent one.
+type fakeView map[string]time.Duration
+
+func (fakeView) Get(string) (client.Record, error) { return client.Record{}, nil }
+
+func (v fakeView) GetTTL(key string) (time.Duration, bool, error) {
+	if remainingTTL, isKnown := v[key]; isKnown {
+		return remainingTTL, true, nil
 	}
-	tracker := Tracker{hasTTL: map[string]bool{}, isWithheld: map[string]bool{}, expiryTimes: map[string]time.Time{}}
-	for _, key := range []string{"ended", "running"} {
-		tracker.scheduleExpiry(key, tracker.inheritExpiry(&previous, &recordset.Record{Key: key, Version: 1}, now))
-	}
-	snapshot, nextExpiry := tracker.OmitExpiredKeys(now)
-	require.Equal(t, []string{"ended"}, tracker.omittedKeys)
-	require.Equal(t, "ended", snapshot.WithheldKey)
-	require.Equal(t, now.Add(time.Minute), nextExpiry)
+	return 0, false, client.ErrTTLUnknown
 }
 
-// K835. The suspended value is "allow" at version 1.
+func newPut(key, value string, version uint64) client.Event {
+	return client.Event{Key: key, Value: []byte(value), Cursor: version}
+}
+
+// applyFirstView applies the first view of a cluster at startTime.
+func applyFirstView(tracker *Tracker, view fakeView, events ...client.Event) {
+	tracker.applyEvents(view, events, true, startTime)
+}
+
+// K835.
+func TestRestoreNeitherReturnsAnEndedKeyNorExtendsATTL(t *testing.T) {
+	var tracker Tracker
+	applyFirstView(&tracker, fakeView{"running": time.Minute}, newPut("running", "", 1))
+	applyFirstView(&tracker, nil, newPut("ended", "", 1), newPut("running", "", 1))
+	require.Nil(t, tracker.snapshot.Records.GetRecord("ended"))
+	require.Equal(t, []string{"ended"}, tracker.omittedKeys)
+	require.Equal(t, "ended", tracker.snapshot.WithheldKey)
+	_, nextExpiry := tracker.OmitExpiredKeys(startTime)
+	require.Equal(t, startTime.Add(time.Minute), nextExpiry)
+}
+
+// K835 and K1014. The suspended value is "allow" at version 2.
 func TestConsumersRetainTheirValueOfASuspendedKeyUntilItsDeadline(t *testing.T) {
-	now := time.Unix(1_000_000, 0)
-	deadline := now.Add(time.Minute)
 	for name, testCase := range map[string]struct {
-		delivered   recordset.Record
-		isRestarted bool
+		delivered                  client.Event
+		remainingTTL               time.Duration
+		isRestarted, isSameCluster bool
 	}{
-		"rollback":               {recordset.Record{Value: []byte("deny"), Version: 2}, false},
-		"rollback of a TTL":      {recordset.Record{Value: []byte("deny"), Version: 2, TTLDeadline: deadline.UnixMilli()}, false},
-		"overwrite":              {recordset.Record{Value: []byte("deny")}, true},
-		"restart":                {recordset.Record{Value: []byte("allow"), TTLDeadline: deadline.UnixMilli()}, true},
-		"restart, deadline lost": {recordset.Record{Value: []byte("allow")}, true},
+		"rollback":               {delivered: newPut("grant", "deny", 3)},
+		"rollback of a TTL":      {delivered: newPut("grant", "deny", 3), remainingTTL: time.Minute},
+		"other history":          {delivered: newPut("grant", "deny", 2)},
+		"reboot":                 {delivered: newPut("grant", "deny", 1), isSameCluster: true},
+		"reboot with a TTL":      {delivered: newPut("grant", "deny", 1), remainingTTL: time.Minute, isSameCluster: true},
+		"overwrite":              {delivered: newPut("grant", "deny", 0), isRestarted: true},
+		"restart":                {delivered: newPut("grant", "allow", 0), remainingTTL: time.Minute, isRestarted: true},
+		"restart, deadline lost": {delivered: newPut("grant", "allow", 0), isRestarted: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			delivered, previous := &testCase.delivered, Tracker{}
-			delivered.Key = "grant"
-			tracker := Tracker{
-				hasTTL: map[string]bool{}, isWithheld: map[string]bool{}, expiryTimes: map[string]time.Time{}, retainedRecords: map[string]*recordset.Record{},
-				ReadInherited: func(string) *recordset.Record { return delivered },
+			var tracker Tracker
+			applyFirstView(&tracker, fakeView{"grant": testCase.remainingTTL}, testCase.delivered)
+			delivered := tracker.snapshot.Records.GetRecord("grant")
+			if testCase.isRestarted {
+				tracker = Tracker{ReadInherited: func(string) *recordset.Record { return delivered }}
 			}
-			if !testCase.isRestarted {
-				builder := recordset.NewBuilder(recordset.Set{})
-				builder.PutRecord(delivered)
-				previous.snapshot = Snapshot{Records: builder.Build(), Generation: 1}
-			}
-			tracker.scheduleExpiry("grant", tracker.inheritExpiry(&previous, &recordset.Record{Key: "grant", Value: []byte("allow"), Version: 1}, now))
-			snapshot, _ := tracker.OmitExpiredKeys(now)
-			require.Equal(t, delivered, snapshot.Records.GetRecord("grant"))
-			require.Equal(t, "grant", snapshot.WithheldKey)
-			if snapshot, _ = tracker.OmitExpiredKeys(deadline); delivered.TTLDeadline == 0 {
+			tracker.applyEvents(fakeView{}, []client.Event{newPut("grant", "allow", 2)}, !testCase.isSameCluster, startTime)
+			require.Equal(t, delivered, tracker.snapshot.Records.GetRecord("grant"))
+			require.Equal(t, "grant", tracker.snapshot.WithheldKey)
+			if snapshot, _ := tracker.OmitExpiredKeys(startTime.Add(time.Minute)); testCase.remainingTTL == 0 {
 				require.Nil(t, snapshot)
-				return
+			} else {
+				require.Nil(t, snapshot.Records.GetRecord("grant"))
+				require.Equal(t, "grant", snapshot.WithheldKey)
 			}
-			require.Nil(t, snapshot.Records.GetRecord("grant"))
-			require.Equal(t, "grant", snapshot.WithheldKey)
+			tracker.applyEvents(fakeView{"grant": time.Hour}, nil, false, startTime.Add(time.Minute))
+			require.Equal(t, "allow", string(tracker.snapshot.Records.GetRecord("grant").Value))
+			require.Empty(t, tracker.snapshot.WithheldKey)
 		})
 	}
 }
 
-// K834.
+// K834 and K1013.
 func TestRestoredRecordInheritsItsDeadline(t *testing.T) {
-	builder, record := recordset.NewBuilder(recordset.Set{}), &recordset.Record{Key: "ban", Version: 1}
-	builder.PutRecord(&recordset.Record{Key: "ban", Version: 1, TTLDeadline: 2000})
-	new(Tracker).inheritExpiry(&Tracker{snapshot: Snapshot{Records: builder.Build(), Generation: 1}}, record, time.UnixMilli(1000))
-	require.EqualValues(t, 2000, record.TTLDeadline)
+	for _, restoredVersions := range [][]uint64{{2}, {1, 2}} {
+		var tracker Tracker
+		applyFirstView(&tracker, fakeView{"ban": time.Hour}, newPut("ban", "", 2))
+		for _, version := range restoredVersions {
+			applyFirstView(&tracker, nil, newPut("ban", "", version))
+		}
+		require.NotNil(t, tracker.snapshot.Records.GetRecord("ban"))
+		require.Equal(t, startTime.Add(time.Hour).UnixMilli(), tracker.snapshot.Records.GetRecord("ban").TTLDeadline)
+		require.Empty(t, tracker.snapshot.WithheldKey)
+		snapshot, _ := tracker.OmitExpiredKeys(startTime.Add(time.Hour))
+		require.Nil(t, snapshot.Records.GetRecord("ban"))
+	}
 }
 
 // The mirror lets a position stand for the later ones with the same records, and resuming the TTLs changes no record.
