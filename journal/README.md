@@ -33,6 +33,7 @@ Entries describe the code of their time; [`docs/`](../docs) describes today's. [
 - [A hundred replicas in one region, at the peak](deep-fleet.md)
 - [Large transactions on the writer](deferred-scans.md)
 - [Deltas between nodes](deltas.md)
+- [Deltas for a node that is copying values](joiner-deltas.md)
 - [Keeping bulk I/O out of the way of the log's syncs](disk-queue.md)
 - [Figures of earlier commits](earlier-figures.md)
 - [Edits at the peak, on one machine](edits-at-peak.md)

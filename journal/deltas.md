@@ -145,7 +145,7 @@ So a store keeps removed text until it has also trimmed the key's edits of the n
 | The writer | It ends the stream, and the forwarding node repeats its pending writes with whole values |
 | A follower | It ends the stream. The writer repeats the batch whole after 0.5 s or more, and sends the next 1,000 whole too |
 | A replica, or a voter that catches up | It subscribes again, for whole values, until it has applied 1,000 more batches |
-| A node that is still copying values | It receives whole values until it has all |
+| A node that is still copying values | It receives whole values until it has all. [That has since changed](joiner-deltas.md) |
 | A subscriber that is more than those 32 MiB behind | It receives whole values |
 
 A voter logs `asking a node for whole values` with the cause. No write is refused or lost in any of these cases.
