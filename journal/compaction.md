@@ -39,3 +39,17 @@ A purge is paced by the live bytes that it copies, oldest file first, so its tim
 | The weight and the limit | **7,564** | 1,694 | 2.08 |
 
 The model predicted 14.7, 13.2 and 7.2 KB, without batch headers and checkpoints. The full 2M keys were not run.
+
+## A disk of 2.2 times the data
+
+At the full size a replica wrote 14-25 KB for each edit, with 10 GB of its disk free. It left the archive's reserve free, which is 10 GiB on a large file system, although it has no archive. So its garbage stayed at 20%.
+A replica now has no reserve, since the limits above already leave a quarter of the spare space free.
+
+`experiments/disk -workers 2 -rate 45000 -phases 2 -phase-length 800000`, with 2.2 GB of data and 5 GB of disk, one run each. The bytes include checkpoints and the log of deltas.
+
+| Garbage may take | Bytes for each edit, in the two intervals | Peak disk use, GB |
+|---|---|---|
+| **Half of the spare space** | 8,154, 9,929 | 4.19 |
+| Two thirds | 7,155, 9,879 | 4.56 |
+
+Two thirds gains little and nearly halves the margin, so it was not kept. A voter writes 13-15 KB without its write-ahead log: 3.5-4 KB are the archive, whose deltas need a base in the same file. Less needs a new format.

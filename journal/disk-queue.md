@@ -103,3 +103,41 @@ Writes are now 128 KiB, and grow while segments wait for the disk. Three alterna
 | 128 KiB, growing to 1 MiB | 25, 22, 21 | 6.5, 6.0, 6.0 | 43, 36, 43 |
 
 A joiner always has a backlog, so the limit went back to 512 KiB. That last step was not measured by itself.
+
+## Edits at the full size
+
+On separate machines a voter's apply waited 47% of the time for the one write permit, and its archive fell behind at 13,000 edits/s. Traces showed three serial steps:
+
+- One goroutine flushed, loaded segments, compacted and wrote checkpoints in turn. A call of `Maintain` took up to seconds, so the backlog filled and `Apply` flushed by itself.
+- Only that backlog made requests larger. Compaction and the archive write as much as the log, and had no say.
+- The archive spent 35 µs of CPU time on an edit, and then waited for its writes, on one goroutine.
+
+| Change | Why |
+|---|---|
+| The bytes in flight double for every 24 MiB/s of journal, and for every two segments of the store's or the archive's backlog, up to four requests of 512 KiB | The Small peak has 15 MB/s, and keeps its one request of 128 KiB. The archive's backlog must count, because it throttles the journal |
+| The log has its own goroutine, and `Maintain` does not wait for it unless it has failed | Waiting starved compaction whenever the disk was the bottleneck |
+| Segments are flushed and compacted on as many goroutines as there may be requests | A write through the page cache also pays for new pages, and took 5 ms for each MiB on one busy host. A crash can leave a gap in the log, as a power cut always could |
+| Beyond 16 MiB of backlog, further goroutines read and compress the archive's values | One goroutine still appends, so the file is the same |
+
+`experiments/disk -voter -rate 40000 -write-latency 300us -phases 3` has a fifth of the full size, and a disk of 5 GB. Without the added latency both builds carry that rate on this machine's disk.
+These are the last intervals of three alternating runs, on five cores and a disk that others used too. Another benchmark shared the cores during the first pair's earlier intervals and all of its first run.
+
+| | 3896344 | After, with parallel decoding and the log of deltas |
+|---|---|---|
+| Edits/s | 10,505, 26,988, 23,224 | 40,010, 39,995, 40,009 |
+| p99 of `Apply`, ms | 83, 45, 43 | 1.6, 2.1, 0.5 |
+| Slowest `Apply`, ms | 348, 73, 106 | 179, 69, 29 |
+| The archive's backlog, of its limit | 0.79, 0.74, 0.77 | 0.11, 0.09, 0.00 |
+| Peak disk use, GB | 8.0, 7.8, 7.9 | **6.0, 5.2,** 4.5 |
+| p99 of a sync beside it, ms | 24, 4.7, 4.5 | 15, 7.2, 5.6 |
+
+Syncs pay for the larger queue under Edits. Under Small (`main` with three regions, 6,000 writes/s) a sync's p99 was 4.4, 8.6 and 4.1 ms before, and 12.1, 5.1 and 2.7 after, which is noise. T1 itself was not run.
+
+By itself, one run each: the first two rows without the rule that `Maintain` does not wait gave 40,009 edits/s against 34,333. At an offered 70,000/s, that rule and parallel flushes gave 41,619 against 21,179, on a disk whose speed varied.
+The archive alone (`-defer-archive -write-latency 500us`, tmpfs) catches up at 25,000-32,000 edits/s with one goroutine, 37,000-43,000 with four, and 58,000-66,000 once its backlog also enlarges its writes (one run). It needs no less CPU time.
+
+**At the full size,** one run on busy hosts: edits ran at 14,000/s from the first seconds, limited by the relays. A relay wrote 9 KB for each edit, and a voter 21 KB with its write-ahead log.
+A relay spent 20 µs for each edit on writes through the page cache, probably for the first use of memory. Voters that lacked half of their cores still fell behind with the archive, and had 0.5 GB of disk left.
+
+**What remains.** Nothing slows the journal for compaction's sake, so a disk that cannot take all writes fills with garbage, as before. The first version of the last change
+forgot that a throttled journal shrinks the requests. Reading cached bases with `pread` instead of `mincore` and the mapping gained nothing measurable, and was dropped.

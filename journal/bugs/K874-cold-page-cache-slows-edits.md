@@ -2,10 +2,11 @@
 
 **Found by** a tester at the full size, on bde1430.
 
-**How it showed.** For 30 s after an import, the cluster saved 1,300 edits/s. Nodes read 130 to 510 MB/s, and a batch took up to 18 ms to apply instead of 1.3. Each joiner repeats this once it is complete.
+**How it showed.** For 30 s after an import, the cluster saved 1,300 edits/s. Nodes read 130 to 510 MB/s, and a batch took up to 18 ms to apply instead of 1.3. Each joiner repeated this once it was complete.
 
-**Cause.** It is inferred, and not shown. Imported and copied files bypass the page cache. Under many cold reads, four of them make a node load a whole segment, 16 at a time, and those loads compete with the reads that edits wait for.
+**Cause.** Imported and copied files bypass the page cache. The reads of the edits' bases counted as heavy cold reads, so four of them made a node load a whole segment, 16 at a time.
+Those loads delayed the reads that edits wait for, and the flushes on the same goroutine. `experiments/disk` showed 55 KB read for each edit.
 
-**Status.** Open, and no fix has been built. The cause needs a measurement at the full size first.
+**Fix.** While edits arrive, a segment is loaded only after 256 reads, and one at a time. An edit then reads 3.7 KB. Files stay open between reads. [The measurements](../cold-reads.md#bases-of-edits) include the cost.
 
-**Test.** `segment.TestScatteredColdReadsLoadOneSegmentAtATime` is expected to fail. It shows only the supposed mechanism, and not the loss of throughput.
+**Test.** `segment.TestScatteredColdReadsLoadOneSegmentAtATime` and `segment.TestColdReadsShareOneDescriptorUntilTheRemoval`.
