@@ -141,7 +141,7 @@ func openStore(directory string) *store.Store {
 		Retention: store.Retention{MaxBytes: 512 << 20, MinAge: time.Second}, GetSpareDiskSize: func() int64 { return 1 << 40 },
 	}
 	if *isCold {
-		options.GetCacheSize = func() int64 { return 0 }
+		options.GetCacheSize = func() int64 { return -1 } // Even the empty store exceeds it.
 	}
 	opened := requireValue(store.Open(options))
 	go opened.Run(context.Background())
