@@ -10,6 +10,7 @@ Entries describe the code of their time; [`docs/`](../docs) describes today's. [
 - [What an agent takes as proof](agent-proofs.md)
 - [Agents in the cluster](agents.md)
 - [Apply and revert](apply-and-revert.md)
+- [Decoding batches in parallel](apply-pipeline.md)
 - [Throttling writes by the archives' backlog](archive-throttle.md)
 - [Backup and restore](backup.md)
 - [The baseline](baseline.md)
