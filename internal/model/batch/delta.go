@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"github.com/dosmark/tidemark/internal/model/compression"
@@ -80,15 +81,31 @@ func (b *deltaBuffers) appendValue(output, edit []byte, size int) (_ []byte, err
 	return delta.AppendDecoded(output, b.decodedBase, edit, size)
 }
 
-// wholeBatchCount is 1 s of the peak load.
-const wholeBatchCount = 1000
+// One missing base is usually the only one, so a backoff starts at minWholeBatchCount batches. It grows by
+// backoffFactor whenever another follows within maxWholeBatchCount, which is 1 s of the peak load.
+const minWholeBatchCount, backoffFactor, maxWholeBatchCount = 16, 8, 1024
 
 // DeltaBackoff suspends deltas on a stream whose receiver has lacked a base. It counts
 // batches and not time, so that it covers a retransmission however late that is.
-type DeltaBackoff struct{ firstIndex atomic.Uint64 }
+type DeltaBackoff struct {
+	firstIndex atomic.Uint64
+	// mutex serializes RecordMissingBase, and guards wholeBatchCount.
+	mutex           sync.Mutex
+	wholeBatchCount uint64
+}
 
 // RecordMissingBase takes the index of the batch that could not be decoded, or a later one.
-func (b *DeltaBackoff) RecordMissingBase(index uint64) { b.firstIndex.Store(index + wholeBatchCount) }
+func (b *DeltaBackoff) RecordMissingBase(index uint64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	switch firstIndex := b.firstIndex.Load(); {
+	case firstIndex == 0 || index >= firstIndex+maxWholeBatchCount:
+		b.wholeBatchCount = minWholeBatchCount
+	case index >= firstIndex: // Otherwise another stream reports the same backoff's cause.
+		b.wholeBatchCount = min(backoffFactor*b.wholeBatchCount, maxWholeBatchCount)
+	}
+	b.firstIndex.Store(index + b.wholeBatchCount)
+}
 
 // AllowsDeltas reports whether the batch at index may be sent with deltas.
 func (b *DeltaBackoff) AllowsDeltas(index uint64) bool { return index >= b.firstIndex.Load() }
