@@ -4,8 +4,13 @@
 
 **How it showed.** A replica followed 1,500 edits/s of 15 KiB values on links of 30 Mbit/s. After a partition of 30 s its lag grew from 34 s to 114 s, and a joiner never became live. With two relays, the writer cut all writes to about 400/s.
 
-**Cause.** A node keeps the latest 32 MiB of deltas, and sends older batches whole, which takes several times the bandwidth. A joiner accepts no deltas until it has every value.
+**Cause.** A node kept the latest 32 MiB of deltas, and sent older batches whole, which takes several times the bandwidth. A joiner accepted no deltas until it had every value.
 
-**Status.** Open, and no fix has been built. Nodes could keep the deltas for the whole retention, or encode them again, and a joiner could fetch only the bases that it lacks.
+**Fix.** A node keeps the deltas for its whole retention, and for up to 3 minutes past the trim point, in temporary files. [The design](../delta-log.md) compares that with encoding them again.
+A joiner tells its source which versions it lacks, and receives only the edits of those whole.
 
-**Test.** `subscription.TestEditCostsALaggingSubscriberNoMoreThanACurrentOne` is expected to fail. It does not cover the joiner.
+**Result.** The same replica is current 45 s after the partition, on a link that carries 1.9 times the deltas.
+
+**Cost.** Under edits, every node writes an eighth more, and needs up to the retention's `bytes` of further disk space. Trimmed text can stay in those files for 4 minutes, unless it is purged or compacted. A source that has restarted has only whole values for its earlier batches.
+
+**Tests.** `subscription.TestEditCostsALaggingSubscriberNoMoreThanACurrentOne`, `subscription.TestJoinerReceivesWholeOnlyTheValuesThatItLacks`, and those of `store/delta_log_test.go` and `replica/replay_test.go`.
