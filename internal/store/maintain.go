@@ -160,6 +160,7 @@ func (m *maintainer) flushLog() error {
 	if m.closed.Load() {
 		return nil
 	}
+	defer m.deltaLog.FlushExcess() // Apply would otherwise have to, during a checkpoint.
 	return m.buffers.flushSealedLog()
 }
 
