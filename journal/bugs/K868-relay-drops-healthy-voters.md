@@ -12,7 +12,7 @@
 **Fix.** A relay has a backlog from when it is stale and behind its voter until it reaches that voter's head. Meanwhile it has one feed, and a replaced feed ends at once.
 If its feed trails the stream from the other relay, it ends that feed and keeps the voter.
 
-One feed gives no comparison, so a relay on a bad path could stay behind for good. It therefore opens its usual feeds while no batch has arrived for 2 s, and for 3 s after each 15 s in which the backlog has not shrunk. Only its primary voter can be dropped then.
+One feed gives no comparison, so a relay on a bad path could stay behind for good. It therefore opens its usual feeds while no batch has arrived for 2 s, and for 3 s after each 15 s in which the backlog has not shrunk. [K1019](K1019-relay-stays-on-a-slow-voter.md) adds to that. Only its primary voter can be dropped then.
 
 A tester found that the first version made a relay slower on links of 5 Mbit/s: it was not live after 100 s, where the previous release needed 53 to 62 s. The backlog delays the reports of the voter that sends it, so the relay changed its voter about once a second, and each change now discarded the batches in transit.
 During a backlog the ranking therefore does not replace the voter, and late reports end its link only once no batch has arrived for 2 s. That relay is live after 43 and 47 s, for 35 s of data.

@@ -64,6 +64,44 @@ func TestRelayComparesItsFeedsIfTheBacklogDoesNotShrink(t *testing.T) {
 	}
 }
 
+func TestRelayComparesItsFeedsIfTheBacklogShrinksSlowly(t *testing.T) {
+	h := startBacklog(false)
+	for range comparisonInterval/(10*ReportInterval) + 1 {
+		h.shrinkBacklog(ReportInterval)
+		h.runRounds(9)
+	}
+	require.Equal(t, usualFeeds, h.getFeeds())
+}
+
+func TestRelayComparesItsFeedsOnceAfterItsPathHasSlowed(t *testing.T) {
+	for _, isBusy := range []bool{false, true} {
+		h := startBacklog(false)
+		h.local.IsBusy = isBusy
+		// countComparisons applies roundSize bytes in each round.
+		countComparisons := func(roundSize uint64, duration time.Duration) (count int) {
+			for range duration / ReportInterval {
+				hadOneFeed := len(h.getFeeds()) == 1
+				h.local.AppliedBytes += roundSize
+				if h.shrinkBacklog(ReportInterval); hadOneFeed && len(h.getFeeds()) > 1 {
+					count++
+				}
+			}
+			return count
+		}
+		require.Zero(t, countComparisons(500_000, 5*time.Second))
+		require.Equal(t, !isBusy, countComparisons(50_000, 2*slowdownInterval) == 1)
+		require.Zero(t, countComparisons(50_000, 2*comparisonInterval))
+	}
+}
+
+func TestComparisonOfFeedsLastsWhileThePrimaryOneTrails(t *testing.T) {
+	h := startBacklog(false)
+	h.runRounds(int((comparisonInterval + stalledFeedTimeout) / ReportInterval))
+	h.feedLags["west-1"] = 10
+	h.runRounds(int(2 * comparisonDuration / ReportInterval))
+	require.Equal(t, map[string]Mode{"west-2": ModePush}, h.getFeeds())
+}
+
 func TestRelayWithABacklogOpensFurtherFeedsIfNoBatchArrives(t *testing.T) {
 	h := startBacklog(false)
 	for range stalledFeedTimeout/ReportInterval + 1 {
