@@ -33,6 +33,7 @@ Entries describe the code of their time; [`docs/`](../docs) describes today's. [
 - [One transport between regions](datagram-transport.md)
 - [A hundred replicas in one region, at the peak](deep-fleet.md)
 - [Large transactions on the writer](deferred-scans.md)
+- [Deltas for a node that is behind](delta-log.md)
 - [Deltas between nodes](deltas.md)
 - [Deltas for a node that is copying values](joiner-deltas.md)
 - [Keeping bulk I/O out of the way of the log's syncs](disk-queue.md)
