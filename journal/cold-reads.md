@@ -36,6 +36,6 @@ A segment's file stays open after its first uncached read, since opening it took
 Before parallel decoding, one run gave 3,687 bytes and 5.5 ms, so the gain is this change's. This store is a fifth of the full size, and this disk is faster than those that showed the bug.
 
 **Cost.** Beside edits, clients' cold reads warm a store with one load at a time, which was not measured. Without edits nothing changes: `tidemark-bench replica` on five cores
-gave 220,000, 278,000 and 229,000 cold reads/s before, and 300,000 and 269,000 in two runs after. Two further pairs shared their cores with another benchmark, and gave 208,000 and 173,000 before, and 139,000 and 132,000 after. A process keeps up to 4,096 more descriptors, and at most an eighth of its limit.
+gave 220,000, 278,000, 229,000 and 207,000 cold reads/s before, and 300,000, 269,000, 270,000 and 286,000 after. Two further pairs shared their cores with another benchmark, and gave 208,000 and 173,000 before, and 139,000 and 132,000 after. A process keeps up to 4,096 more descriptors, and at most an eighth of its limit.
 
 Loads were not turned off for edits. A cold read costs about 25 µs of CPU time in a virtual machine, so a load pays once a fifth of its values are read. No run had a limited page cache.
