@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -52,6 +53,11 @@ func (v View) getRecords() *recordset.Set {
 // Unlike Get, it answers beyond a staleness bound, so that a copy of the key can end on time. Its only error is ErrTTLUnknown.
 func (v View) GetTTL(key string) (remainingTTL time.Duration, exists bool, _ error) {
 	return v.state.GetTTL(key, v.readTime)
+}
+
+// CheckExpiry reports whether a key that ListChanges(previous) lists as deleted has reached the end of its TTL. Its only error is ErrTTLUnknown.
+func (v View) CheckExpiry(key string, previous View) (hasExpired bool, _ error) {
+	return v.state.CheckExpiry(cmp.Or(v.getRecords().GetRecord(key), previous.getRecords().GetRecord(key)), v.readTime)
 }
 
 // GetStaleness returns a duration such that v has every write that was saved that long before v was taken.

@@ -102,6 +102,12 @@ func (a *Agent) serveConsumers(stopContext context.Context, directoryID uint64) 
 	if err := listeners.startServers(a.settings, fail); err != nil {
 		return err
 	}
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer fail(nil)
+	if a.files != nil { // The TTLs of inherited files end while the cluster is unreachable, too.
+		tasks.Go(func() { a.files.Run(ctx) })
+	}
 	mirror, err := a.openMirror(ctx, directoryID)
 	if err != nil && stopContext.Err() != nil {
 		a.logger.Warn("the agent has stopped before it had records; if `tidemark fleet` lists it, confirmations of its keys fail until it returns or is removed", "error", err)
@@ -110,15 +116,11 @@ func (a *Agent) serveConsumers(stopContext context.Context, directoryID uint64) 
 		return err
 	}
 	a.localAPI.SetMirror(mirror)
-	var tasks sync.WaitGroup
 	tasks.Go(func() {
 		for a.activationChanged.Wait(ctx) {
 			a.reportActivation(mirror)
 		}
 	})
-	if a.files != nil {
-		tasks.Go(func() { a.files.Run(ctx) })
-	}
 	a.followMirror(ctx, mirror)
 	tasks.Wait()
 	if stopContext.Err() == nil {

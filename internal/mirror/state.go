@@ -171,6 +171,12 @@ func (s *State) HasExpired(record *recordset.Record, now time.Duration) bool {
 	return record == nil && err == nil
 }
 
+// CheckExpiry is HasExpired, but fails with ErrTTLUnknown if the TTL may have passed. record may belong to an earlier state of the cluster.
+func (s *State) CheckExpiry(record *recordset.Record, now time.Duration) (hasExpired bool, _ error) {
+	current, _, err := s.applyTTL(record, now)
+	return record != nil && current == nil && err == nil, err
+}
+
 // CheckChangedTTLs returns ErrTTLUnknown if a record that previous lacks may or may not exist at now.
 func (s *State) CheckChangedTTLs(previous *recordset.Set, now time.Duration) error {
 	if lower, upper := s.ttlClock.readBounds(now); upper-lower < maxEarlyExpiryMilliseconds {

@@ -20,6 +20,9 @@ type Snapshot struct {
 	Records recordset.Set
 	// Generation starts at 1, and increases whenever Records or the cluster changes.
 	Generation uint64
+	// ExpiryDeadlines has the keys that this generation lacks because their TTL has or may have ended, as opposed to those that a write has deleted.
+	// Each value is the Unix time in milliseconds by which that TTL has ended. An output that skips generations must merge them.
+	ExpiryDeadlines map[string]int64
 	// SafeTime is a wall time such that Records has every write that was saved before it.
 	SafeTime time.Time
 	// StalenessBound is the cluster's shortest max-staleness for these keys, or 0.

@@ -38,6 +38,7 @@ type Tracker struct {
 type ttlSource interface {
 	Get(key string) (client.Record, error)
 	GetTTL(key string) (remainingTTL time.Duration, exists bool, _ error)
+	CheckExpiry(key string, previous client.View) (hasExpired bool, _ error)
 }
 
 // GetNextExpiry returns the time at which ApplyView needs a new view because a TTL ends, or the zero time.
@@ -67,10 +68,16 @@ func (t *Tracker) applyEvents(view ttlSource, events []client.Event, isFirstView
 		t.records, t.expiryTimes, t.isWithheld = recordset.Set{}, map[string]time.Time{}, map[string]bool{}
 	}
 	isChanged, builder := isFirstView || len(events) > 0, recordset.NewBuilder(t.records)
+	expiryDeadlines := map[string]int64{}
 	for _, event := range events {
 		delete(t.expiryTimes, event.Key)
 		delete(t.isWithheld, event.Key)
 		if event.Deleted {
+			if hasExpired, err := view.CheckExpiry(event.Key, t.view); hasExpired {
+				expiryDeadlines[event.Key] = now.UnixMilli()
+			} else if record := t.records.GetRecord(event.Key); err != nil && record != nil && record.TTLDeadline != 0 {
+				expiryDeadlines[event.Key] = record.TTLDeadline // The writer's deletions can precede the first clock reading after a suspension.
+			}
 			builder.DeleteRecord(event.Key)
 			continue
 		}
@@ -95,6 +102,7 @@ func (t *Tracker) applyEvents(view ttlSource, events []client.Event, isFirstView
 	}
 	for _, key := range expiredKeys {
 		builder.DeleteRecord(key)
+		expiryDeadlines[key] = now.UnixMilli()
 	}
 	if len(expiredKeys)+len(updatedRecords) > 0 {
 		t.records, isChanged = builder.Build(), true
@@ -104,7 +112,7 @@ func (t *Tracker) applyEvents(view ttlSource, events []client.Event, isFirstView
 		omittedKeys, _ = t.listOverdueKeys(now)
 	}
 	if isChanged || t.needsGeneration(omittedKeys, now) {
-		t.startGeneration(omittedKeys, now)
+		t.startGeneration(omittedKeys, expiryDeadlines, now)
 	}
 	t.snapshot.HasUnknownTTL = !areTTLsKnown
 }
@@ -155,7 +163,7 @@ func (t *Tracker) OmitExpiredKeys(now time.Time) (_ *Snapshot, nextExpiry time.T
 	if !t.needsGeneration(omittedKeys, now) {
 		return nil, nextExpiry
 	}
-	t.startGeneration(omittedKeys, now)
+	t.startGeneration(omittedKeys, map[string]int64{}, now)
 	return new(t.snapshot), nextExpiry
 }
 
@@ -174,16 +182,19 @@ func (t *Tracker) listOverdueKeys(now time.Time) (keys []string, nextExpiry time
 	return keys, nextExpiry
 }
 
-func (t *Tracker) startGeneration(omittedKeys []string, now time.Time) {
+func (t *Tracker) startGeneration(omittedKeys []string, expiryDeadlines map[string]int64, now time.Time) {
 	builder := recordset.NewBuilder(t.records)
 	for _, key := range omittedKeys {
 		if retained := t.getRetainedRecord(key, now); retained != nil {
 			builder.PutRecord(retained)
 		} else {
 			builder.DeleteRecord(key)
+			if t.snapshot.Records.GetRecord(key) != nil {
+				expiryDeadlines[key] = now.UnixMilli()
+			}
 		}
 	}
-	t.snapshot.Records, t.omittedKeys = builder.Build(), omittedKeys
+	t.snapshot.Records, t.snapshot.ExpiryDeadlines, t.omittedKeys = builder.Build(), expiryDeadlines, omittedKeys
 	t.snapshot.Generation++
 	t.snapshot.WithheldKey = ""
 	if index := slices.IndexFunc(omittedKeys, func(key string) bool { return t.isWithheld[key] }); index >= 0 {

@@ -19,9 +19,17 @@ func (fakeView) Get(string) (client.Record, error) { return client.Record{}, nil
 
 func (v fakeView) GetTTL(key string) (time.Duration, bool, error) {
 	if remainingTTL, isKnown := v[key]; isKnown {
-		return remainingTTL, true, nil
+		return remainingTTL, remainingTTL != expired, nil
 	}
 	return 0, false, client.ErrTTLUnknown
+}
+
+// expired in a fakeView is a TTL that has ended.
+const expired = -time.Second
+
+func (v fakeView) CheckExpiry(key string, _ client.View) (bool, error) {
+	remainingTTL, _, err := v.GetTTL(key)
+	return remainingTTL == expired, err
 }
 
 func newPut(key, value string, version uint64) client.Event {
@@ -98,6 +106,22 @@ func TestRestoredRecordInheritsItsDeadline(t *testing.T) {
 		snapshot, _ := tracker.OmitExpiredKeys(startTime.Add(time.Hour))
 		require.Nil(t, snapshot.Records.GetRecord("ban"))
 	}
+}
+
+// K1017.
+func TestSnapshotDistinguishesAnExpiryFromADeletion(t *testing.T) {
+	var tracker Tracker
+	var puts, deletions []client.Event
+	view := fakeView{"overdue": time.Second}
+	for _, key := range []string{"deleted", "expired", "unknown"} {
+		view[key], puts, deletions = time.Hour, append(puts, newPut(key, "", 1)), append(deletions, client.Event{Key: key, Deleted: true})
+	}
+	applyFirstView(&tracker, view, append(puts, newPut("overdue", "", 1), newPut("suspended", "", 1))...)
+	tracker.applyEvents(fakeView{"suspended": time.Second}, nil, false, startTime)
+	now := startTime.Add(time.Minute)
+	tracker.applyEvents(fakeView{"deleted": time.Hour, "expired": expired, "overdue": expired}, deletions, false, now)
+	expected := map[string]int64{"expired": now.UnixMilli(), "overdue": now.UnixMilli(), "suspended": now.UnixMilli(), "unknown": startTime.Add(time.Hour).UnixMilli()}
+	require.Equal(t, expected, tracker.snapshot.ExpiryDeadlines)
 }
 
 // The mirror lets a position stand for the later ones with the same records, and resuming the TTLs changes no record.

@@ -62,6 +62,8 @@ type directory struct {
 	records     *recordset.Set
 	isPublished bool
 	stamps      map[string]fileStamp
+	// expiryDeadlines merges Snapshot.ExpiryDeadlines since the latest valid snapshot, for the keys of records.
+	expiryDeadlines map[string]int64
 
 	minSwitchTime time.Time
 	// pruneTime is zero if the retired trees have no files but those of records.
@@ -69,7 +71,7 @@ type directory struct {
 }
 
 func openDirectory(directoryPath string) (*directory, error) {
-	d := &directory{path: directoryPath}
+	d := &directory{path: directoryPath, expiryDeadlines: map[string]int64{}}
 	return d, d.reopen()
 }
 
@@ -174,29 +176,45 @@ func (d *directory) switchTree(snapshot *delivery.Snapshot) error {
 	if err := delivery.CheckChanges(&snapshot.Records, cmp.Or(d.records, new(recordset.Set)), checkKey); err != nil {
 		return fmt.Errorf("%w: %w", errInvalidKey, err)
 	}
-	return d.publishTree(&snapshot.Records, snapshot.Position.ClusterID, snapshot.Position.Cursor)
+	err := d.publishTree(&snapshot.Records, snapshot.Position.ClusterID, snapshot.Position.Cursor)
+	if err == nil {
+		clear(d.expiryDeadlines)
+	}
+	return err
+}
+
+// loadRecords reads the tree of an earlier process, unless records is set or there is no tree.
+func (d *directory) loadRecords() (err error) {
+	if d.records == nil && d.currentPath != "" {
+		d.records, err = readRecords(d.root, d.currentPath)
+		d.isPublished = err == nil
+	}
+	return err
+}
+
+func (d *directory) addExpiryDeadlines(deadlines map[string]int64) {
+	for key, deadline := range deadlines {
+		if d.records != nil && d.records.GetRecord(key) != nil {
+			d.expiryDeadlines[key] = deadline
+		}
+	}
 }
 
 // removeEndedKeys replaces switchTree for a snapshot that forms no tree. It keeps the files, except those of the temporary keys that snapshot lacks.
 // A key that is deleted before the end of its TTL gets a permanent file, also for the next process, since that deletion may be a part of a transaction.
 func (d *directory) removeEndedKeys(snapshot *delivery.Snapshot, now time.Time) (isSwitched bool, err error) {
-	if d.records == nil {
-		if d.currentPath == "" {
-			return false, nil
-		}
-		if d.records, err = readRecords(d.root, d.currentPath); err != nil {
-			return false, err
-		}
-		d.isPublished = true
+	if err := d.loadRecords(); err != nil || d.records == nil {
+		return false, err
 	}
 	remaining, isChanged := recordset.NewBuilder(*d.records), false
 	for key, record := range snapshot.Records.ListChanges(d.records) {
+		deadline, isExpiring := d.expiryDeadlines[key]
 		switch delivered := d.records.GetRecord(key); {
 		case record != nil || !delivered.HasLease:
-		case delivered.TTLDeadline <= now.UnixMilli():
+		case delivered.TTLDeadline <= now.UnixMilli() || isExpiring && deadline <= now.UnixMilli():
 			remaining.DeleteRecord(key)
 			isChanged = true
-		case delivered.TTLDeadline > now.Add(delivery.DeadlineTolerance).UnixMilli():
+		case !isExpiring && delivered.TTLDeadline > now.Add(delivery.DeadlineTolerance).UnixMilli():
 			remaining.PutRecord(&recordset.Record{Key: key, Value: delivered.Value, Version: delivered.Version})
 			isChanged = true
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"sync"
@@ -38,6 +39,8 @@ type Output struct {
 	snapshotChanged   syncutil.Wakeup
 	hasFiles          atomic.Bool
 	hasInheritedFiles bool
+	// inheritedDeadlines has the TTLDeadline of each file of an earlier process, if that was in the future at Open. It is immutable.
+	inheritedDeadlines map[string]int64
 	// directory, needsReload and switched, the latest snapshot that its link has named, belong to Run.
 	needsReload bool
 	directory   *directory
@@ -47,15 +50,34 @@ type Output struct {
 	// activated has been switched to and reloaded. rejected is a later snapshot that has failed, or nil.
 	current, activated, rejected *delivery.Snapshot
 	problem                      string
+	// expiryDeadlines merges Snapshot.ExpiryDeadlines of the generations that Run has not taken.
+	expiryDeadlines map[string]int64
 }
 
-// Open locks the directory. The files of an earlier process stay until the first snapshot.
+// Open locks the directory. The files of an earlier process stay until the first snapshot, or the end of their TTL.
 func Open(options Options) (*Output, error) {
 	opened, err := openDirectory(options.Directory)
 	if err != nil {
 		return nil, err
 	}
-	return &Output{options: options, snapshotChanged: syncutil.NewWakeup(), directory: opened, hasInheritedFiles: opened.currentPath != ""}, nil
+	o := &Output{
+		options: options, snapshotChanged: syncutil.NewWakeup(), directory: opened, hasInheritedFiles: opened.currentPath != "",
+		inheritedDeadlines: map[string]int64{}, expiryDeadlines: map[string]int64{},
+	}
+	if now := time.Now(); opened.loadRecords() == nil && opened.records != nil { // The first snapshot replaces an unreadable tree.
+		opened.records.ScanPrefix("", func(record *recordset.Record) bool {
+			if hasFutureDeadline(record, now) {
+				o.inheritedDeadlines[record.Key] = record.TTLDeadline
+			}
+			return true
+		})
+	}
+	return o, nil
+}
+
+// hasFutureDeadline reports whether the access time of a file is the end of a TTL. A past one may be that of a read.
+func hasFutureDeadline(file *recordset.Record, now time.Time) bool {
+	return file.HasLease && file.TTLDeadline > now.UnixMilli()
 }
 
 // Close follows the end of Run, and leaves the files.
@@ -68,7 +90,7 @@ func (o *Output) HasFiles() bool { return o.hasFiles.Load() }
 func (o *Output) HasInheritedFiles() bool { return o.hasInheritedFiles }
 
 // ReadRecord returns the current tree's file of key with version 0, or nil if it has no readable one.
-// TTLDeadline is 0 unless it is in the future, because a past access time may be that of a read.
+// TTLDeadline is 0 unless it is in the future, or was at Open.
 func (o *Output) ReadRecord(key string) *recordset.Record {
 	filePath := filepath.Join(o.options.Directory, currentName, key)
 	info, err := os.Lstat(filePath)
@@ -76,8 +98,8 @@ func (o *Output) ReadRecord(key string) *recordset.Record {
 		return nil
 	}
 	record := newFileRecord(key, info)
-	if !record.HasLease || record.TTLDeadline <= time.Now().UnixMilli() {
-		record.TTLDeadline = 0
+	if !hasFutureDeadline(record, time.Now()) {
+		record.TTLDeadline = o.inheritedDeadlines[key]
 	}
 	if record.Value, err = os.ReadFile(filePath); err != nil {
 		return nil
@@ -90,6 +112,7 @@ func (o *Output) SetSnapshot(snapshot *delivery.Snapshot) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.current == nil || o.current.Generation != snapshot.Generation {
+		maps.Copy(o.expiryDeadlines, snapshot.ExpiryDeadlines)
 		o.snapshotChanged.Notify()
 	}
 	o.current = snapshot
@@ -106,9 +129,9 @@ func (o *Output) GetActivation() client.Activation {
 	return activation
 }
 
-// Run delivers snapshots until ctx ends.
+// Run delivers snapshots until ctx ends. It may precede the first one.
 func (o *Output) Run(ctx context.Context) {
-	for o.snapshotChanged.Wait(ctx); ctx.Err() == nil; syncutil.Wait(ctx, o.snapshotChanged, retryDelay) {
+	for ; ctx.Err() == nil; syncutil.Wait(ctx, o.snapshotChanged, o.getRetryDelay()) {
 		err := o.restoreDirectory()
 		if !clock.Sleep(ctx, time.Until(o.directory.getSwitchTime())) {
 			return
@@ -116,12 +139,30 @@ func (o *Output) Run(ctx context.Context) {
 		o.directory.pruneRetiredTrees(time.Now()) // After a full disk, the delivery may need that space.
 		o.mutex.Lock()
 		snapshot := o.current
+		o.directory.addExpiryDeadlines(o.expiryDeadlines)
+		clear(o.expiryDeadlines)
 		o.mutex.Unlock()
 		if err == nil {
 			err = o.deliverSnapshot(ctx, snapshot)
 		}
-		o.recordOutcome(snapshot, err)
+		if snapshot != nil { // An earlier failure is repeated, and reported with the first snapshot.
+			o.recordOutcome(snapshot, err)
+		}
 	}
+}
+
+// getRetryDelay shortens retryDelay to the next deadline of an inherited file.
+func (o *Output) getRetryDelay() time.Duration {
+	delay := retryDelay
+	if o.HasFiles() {
+		return delay
+	}
+	for _, deadline := range o.inheritedDeadlines {
+		if remaining := time.Until(time.UnixMilli(deadline)); remaining > 0 {
+			delay = min(delay, remaining)
+		}
+	}
+	return delay
 }
 
 // restoreDirectory makes the next delivery write all files, if the directory or its link has been replaced or removed.
@@ -135,12 +176,17 @@ func (o *Output) restoreDirectory() error {
 	return o.directory.reopen()
 }
 
+// deliverSnapshot accepts nil before the first snapshot.
 func (o *Output) deliverSnapshot(ctx context.Context, snapshot *delivery.Snapshot) error {
+	if snapshot == nil {
+		return o.removeExpiredInheritedFiles(ctx)
+	}
 	if o.activated != nil && o.activated.Generation == snapshot.Generation { // Only Run changes activated.
 		return nil
 	}
 	if snapshot.IsBefore(o.directory.clusterID, o.directory.cursor) {
-		return fmt.Errorf("the files have cursor %d, and the agent's replica only %d", o.directory.cursor, snapshot.Position.Cursor)
+		err := fmt.Errorf("the files have cursor %d, and the agent's replica only %d", o.directory.cursor, snapshot.Position.Cursor)
+		return errors.Join(err, o.removeExpiredInheritedFiles(ctx))
 	}
 	// Files carry no validity time. Existing ones still get each change, which may be a revocation.
 	if snapshot.HasUnknownTTL && !o.hasInheritedFiles && !o.HasFiles() {
@@ -163,6 +209,20 @@ func (o *Output) deliverSnapshot(ctx context.Context, snapshot *delivery.Snapsho
 		return fmt.Errorf("the output directory %s or its link was replaced during the delivery", o.options.Directory)
 	}
 	return nil
+}
+
+// removeExpiredInheritedFiles ends the TTLs of an earlier process's files while no snapshot is as new as they are.
+func (o *Output) removeExpiredInheritedFiles(ctx context.Context) error {
+	if o.HasFiles() || o.directory.records == nil || len(o.inheritedDeadlines) == 0 {
+		return nil
+	}
+	remaining, now := recordset.NewBuilder(*o.directory.records), time.Now().UnixMilli()
+	for key, deadline := range o.inheritedDeadlines {
+		if deadline <= now {
+			remaining.DeleteRecord(key)
+		}
+	}
+	return o.removeEndedKeys(ctx, &delivery.Snapshot{Records: remaining.Build()})
 }
 
 // removeEndedKeys keeps a rejected snapshot from extending a TTL.

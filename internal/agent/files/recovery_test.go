@@ -1,20 +1,25 @@
 package files
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/agent/delivery"
 	"github.com/dosmark/tidemark/internal/agent/delivery/deliverytest"
 	"github.com/dosmark/tidemark/internal/mirror/recordset"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
@@ -95,6 +100,70 @@ func TestKeyThatIsDeletedBesideAnInvalidKeyKeepsItsFileBeyondItsTTL(t *testing.T
 		_, err := d.removeEndedKeys(invalid, checkTime)
 		require.NoError(t, err)
 		require.FileExists(t, filepath.Join(d.path, currentName, "ban"))
+	}
+}
+
+// K1017. The output skips the generation in which the key has expired.
+func TestKeyThatExpiresEarlyBesideAnInvalidKeyLosesItsFile(t *testing.T) {
+	options, now := Options{Directory: t.TempDir(), Changed: syncutil.NewWakeup()}, time.Now()
+	valid := newBanSnapshot(now.Add(time.Hour).UnixMilli())
+	require.NoError(t, writeInheritedTree(options.Directory, valid))
+	output, err := Open(options)
+	require.NoError(t, err)
+	expired := deliverytest.ApplyWrite(valid, map[string]string{"notes/": "1", "ban": deliverytest.Deleted})
+	later := deliverytest.ApplyWrite(expired, map[string]string{"other": "1"})
+	expired.ExpiryDeadlines = map[string]int64{"ban": now.UnixMilli()}
+	output.SetSnapshot(expired)
+	output.SetSnapshot(later)
+	ctx, cancel := context.WithCancel(t.Context())
+	var tasks sync.WaitGroup
+	tasks.Go(func() { output.Run(ctx) })
+	assert.Eventually(t, func() bool { return output.GetActivation().RejectedPosition == later.Position }, time.Minute, time.Millisecond)
+	cancel()
+	tasks.Wait()
+	require.NoError(t, output.Close())
+	require.Equal(t, map[string]string{".": "directory", "lasting": "1"}, readTree(t, filepath.Join(options.Directory, currentName)))
+}
+
+// K1017.
+func TestDeletionThatMayBeAnExpiryKeepsTheDeadlineOfTheFile(t *testing.T) {
+	d, deadline := openTestDirectory(t, t.TempDir()), time.Now().Add(time.Hour)
+	valid := newBanSnapshot(deadline.UnixMilli())
+	require.NoError(t, d.switchTree(valid))
+	d.addExpiryDeadlines(map[string]int64{"ban": deadline.UnixMilli()})
+	for _, now := range []time.Time{time.Now(), deadline} {
+		_, err := d.removeEndedKeys(deliverytest.ApplyWrite(valid, map[string]string{"notes/": "1", "ban": deliverytest.Deleted}), now)
+		require.NoError(t, err)
+		_, err = os.Stat(filepath.Join(d.path, currentName, "ban"))
+		require.Equal(t, now.Before(deadline), err == nil)
+	}
+}
+
+func writeInheritedTree(directoryPath string, snapshot *delivery.Snapshot) error {
+	d, err := openDirectory(directoryPath)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.switchTree(snapshot), d.close())
+}
+
+// K1018. The agent has no snapshot, or one from a replica that is behind its files.
+func TestInheritedFileEndsWithoutANewerSnapshot(t *testing.T) {
+	for _, snapshot := range []*delivery.Snapshot{nil, {Position: client.MirrorPosition{ClusterID: "cluster"}, Generation: 1}} {
+		options := Options{Directory: t.TempDir(), ReloadCommand: `cd "$TIDEMARK_OUTPUT_DIR"; ls current >loaded`, ReloadTimeout: time.Minute}
+		deadline := time.Now().Add(time.Hour).UnixMilli()
+		require.NoError(t, writeInheritedTree(options.Directory, newBanSnapshot(deadline)))
+		output, err := Open(options)
+		require.NoError(t, err)
+		require.Equal(t, map[string]int64{"ban": deadline}, output.inheritedDeadlines)
+		_ = output.deliverSnapshot(t.Context(), snapshot)
+		require.FileExists(t, filepath.Join(options.Directory, currentName, "ban"))
+
+		output.inheritedDeadlines["ban"], output.directory.records.GetRecord("ban").TTLDeadline = 1, 1 // The hour has passed.
+		require.Equal(t, snapshot == nil, output.deliverSnapshot(t.Context(), snapshot) == nil)
+		loaded, err := os.ReadFile(filepath.Join(options.Directory, "loaded"))
+		require.NoError(t, errors.Join(err, output.Close()))
+		require.Equal(t, "lasting\n", string(loaded))
 	}
 }
 
