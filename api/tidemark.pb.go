@@ -3274,7 +3274,10 @@ type PrefixState struct {
 	Prefix []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	Cursor uint64                 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The number of keys under prefix at cursor.
-	KeyCount      uint64 `protobuf:"varint,3,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	KeyCount uint64 `protobuf:"varint,3,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	// Keys under prefix at cursor that may change, in key order. Each counts as one more condition.
+	// A node of an earlier release ignores this field, so the condition then covers them too.
+	ExcludedKeys  []*ExcludedKey `protobuf:"bytes,4,rep,name=excluded_keys,json=excludedKeys,proto3" json:"excluded_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3330,6 +3333,66 @@ func (x *PrefixState) GetKeyCount() uint64 {
 	return 0
 }
 
+func (x *PrefixState) GetExcludedKeys() []*ExcludedKey {
+	if x != nil {
+		return x.ExcludedKeys
+	}
+	return nil
+}
+
+type ExcludedKey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The number of keys under the prefix that precede key at the cursor.
+	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExcludedKey) Reset() {
+	*x = ExcludedKey{}
+	mi := &file_api_tidemark_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExcludedKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExcludedKey) ProtoMessage() {}
+
+func (x *ExcludedKey) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExcludedKey.ProtoReflect.Descriptor instead.
+func (*ExcludedKey) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *ExcludedKey) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ExcludedKey) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // Condition holds if the key has exactly this version (0: is absent).
 type Condition struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -3343,7 +3406,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_api_tidemark_proto_msgTypes[42]
+	mi := &file_api_tidemark_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3355,7 +3418,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[42]
+	mi := &file_api_tidemark_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3368,7 +3431,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{42}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Condition) GetKey() []byte {
@@ -3409,7 +3472,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_tidemark_proto_msgTypes[43]
+	mi := &file_api_tidemark_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3421,7 +3484,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[43]
+	mi := &file_api_tidemark_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3434,7 +3497,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{43}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Operation) GetType() OperationType {
@@ -3501,7 +3564,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[44]
+	mi := &file_api_tidemark_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3513,7 +3576,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[44]
+	mi := &file_api_tidemark_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3526,7 +3589,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{44}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *WriteResponse) GetOutcome() Outcome {
@@ -3600,7 +3663,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[45]
+	mi := &file_api_tidemark_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3612,7 +3675,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[45]
+	mi := &file_api_tidemark_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3625,7 +3688,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{45}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{46}
 }
 
 type NodeStatus struct {
@@ -3690,7 +3753,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_tidemark_proto_msgTypes[46]
+	mi := &file_api_tidemark_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3702,7 +3765,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[46]
+	mi := &file_api_tidemark_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3715,7 +3778,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{46}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -3932,7 +3995,7 @@ type WriteStage struct {
 
 func (x *WriteStage) Reset() {
 	*x = WriteStage{}
-	mi := &file_api_tidemark_proto_msgTypes[47]
+	mi := &file_api_tidemark_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3944,7 +4007,7 @@ func (x *WriteStage) String() string {
 func (*WriteStage) ProtoMessage() {}
 
 func (x *WriteStage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[47]
+	mi := &file_api_tidemark_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3957,7 +4020,7 @@ func (x *WriteStage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStage.ProtoReflect.Descriptor instead.
 func (*WriteStage) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{47}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *WriteStage) GetName() string {
@@ -3991,7 +4054,7 @@ type Bottleneck struct {
 
 func (x *Bottleneck) Reset() {
 	*x = Bottleneck{}
-	mi := &file_api_tidemark_proto_msgTypes[48]
+	mi := &file_api_tidemark_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4003,7 +4066,7 @@ func (x *Bottleneck) String() string {
 func (*Bottleneck) ProtoMessage() {}
 
 func (x *Bottleneck) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[48]
+	mi := &file_api_tidemark_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4016,7 +4079,7 @@ func (x *Bottleneck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bottleneck.ProtoReflect.Descriptor instead.
 func (*Bottleneck) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{48}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Bottleneck) GetKind() string {
@@ -4064,7 +4127,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[49]
+	mi := &file_api_tidemark_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4076,7 +4139,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[49]
+	mi := &file_api_tidemark_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4089,7 +4152,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{49}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *WatchRequest) GetPrefix() []byte {
@@ -4145,7 +4208,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[50]
+	mi := &file_api_tidemark_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4157,7 +4220,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[50]
+	mi := &file_api_tidemark_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4170,7 +4233,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{50}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *WatchResponse) GetHeader() *Header {
@@ -4221,7 +4284,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_tidemark_proto_msgTypes[51]
+	mi := &file_api_tidemark_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4233,7 +4296,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[51]
+	mi := &file_api_tidemark_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4246,7 +4309,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{51}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Event) GetKey() []byte {
@@ -4306,7 +4369,7 @@ type GetBatch struct {
 
 func (x *GetBatch) Reset() {
 	*x = GetBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[52]
+	mi := &file_api_tidemark_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4318,7 +4381,7 @@ func (x *GetBatch) String() string {
 func (*GetBatch) ProtoMessage() {}
 
 func (x *GetBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[52]
+	mi := &file_api_tidemark_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4331,7 +4394,7 @@ func (x *GetBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBatch.ProtoReflect.Descriptor instead.
 func (*GetBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{52}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetBatch) GetKeys() []byte {
@@ -4379,7 +4442,7 @@ type GetResultBatch struct {
 
 func (x *GetResultBatch) Reset() {
 	*x = GetResultBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[53]
+	mi := &file_api_tidemark_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4391,7 +4454,7 @@ func (x *GetResultBatch) String() string {
 func (*GetResultBatch) ProtoMessage() {}
 
 func (x *GetResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[53]
+	mi := &file_api_tidemark_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4404,7 +4467,7 @@ func (x *GetResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResultBatch.ProtoReflect.Descriptor instead.
 func (*GetResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{53}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetResultBatch) GetHeader() *Header {
@@ -4462,7 +4525,7 @@ type LeasedResult struct {
 
 func (x *LeasedResult) Reset() {
 	*x = LeasedResult{}
-	mi := &file_api_tidemark_proto_msgTypes[54]
+	mi := &file_api_tidemark_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4474,7 +4537,7 @@ func (x *LeasedResult) String() string {
 func (*LeasedResult) ProtoMessage() {}
 
 func (x *LeasedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[54]
+	mi := &file_api_tidemark_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4487,7 +4550,7 @@ func (x *LeasedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeasedResult.ProtoReflect.Descriptor instead.
 func (*LeasedResult) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{54}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *LeasedResult) GetIndex() uint32 {
@@ -4516,7 +4579,7 @@ type WriteBatch struct {
 
 func (x *WriteBatch) Reset() {
 	*x = WriteBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[55]
+	mi := &file_api_tidemark_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4528,7 +4591,7 @@ func (x *WriteBatch) String() string {
 func (*WriteBatch) ProtoMessage() {}
 
 func (x *WriteBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[55]
+	mi := &file_api_tidemark_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4541,7 +4604,7 @@ func (x *WriteBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBatch.ProtoReflect.Descriptor instead.
 func (*WriteBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{55}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *WriteBatch) GetWrites() []*TransactRequest {
@@ -4572,7 +4635,7 @@ type WriteResultBatch struct {
 
 func (x *WriteResultBatch) Reset() {
 	*x = WriteResultBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[56]
+	mi := &file_api_tidemark_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4584,7 +4647,7 @@ func (x *WriteResultBatch) String() string {
 func (*WriteResultBatch) ProtoMessage() {}
 
 func (x *WriteResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[56]
+	mi := &file_api_tidemark_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4597,7 +4660,7 @@ func (x *WriteResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResultBatch.ProtoReflect.Descriptor instead.
 func (*WriteResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{56}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *WriteResultBatch) GetHeader() *Header {
@@ -4674,7 +4737,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[57]
+	mi := &file_api_tidemark_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4686,7 +4749,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[57]
+	mi := &file_api_tidemark_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4699,7 +4762,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{57}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *SubscribeRequest) GetStart() *SubscribeStart {
@@ -4766,7 +4829,7 @@ type AgentReport struct {
 
 func (x *AgentReport) Reset() {
 	*x = AgentReport{}
-	mi := &file_api_tidemark_proto_msgTypes[58]
+	mi := &file_api_tidemark_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4778,7 +4841,7 @@ func (x *AgentReport) String() string {
 func (*AgentReport) ProtoMessage() {}
 
 func (x *AgentReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[58]
+	mi := &file_api_tidemark_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4791,7 +4854,7 @@ func (x *AgentReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentReport.ProtoReflect.Descriptor instead.
 func (*AgentReport) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{58}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *AgentReport) GetRegistration() *AgentRegistration {
@@ -4857,7 +4920,7 @@ type AgentRegistration struct {
 
 func (x *AgentRegistration) Reset() {
 	*x = AgentRegistration{}
-	mi := &file_api_tidemark_proto_msgTypes[59]
+	mi := &file_api_tidemark_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4869,7 +4932,7 @@ func (x *AgentRegistration) String() string {
 func (*AgentRegistration) ProtoMessage() {}
 
 func (x *AgentRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[59]
+	mi := &file_api_tidemark_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4882,7 +4945,7 @@ func (x *AgentRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentRegistration.ProtoReflect.Descriptor instead.
 func (*AgentRegistration) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{59}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *AgentRegistration) GetName() string {
@@ -4948,7 +5011,7 @@ type AgentStatus struct {
 
 func (x *AgentStatus) Reset() {
 	*x = AgentStatus{}
-	mi := &file_api_tidemark_proto_msgTypes[60]
+	mi := &file_api_tidemark_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4960,7 +5023,7 @@ func (x *AgentStatus) String() string {
 func (*AgentStatus) ProtoMessage() {}
 
 func (x *AgentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[60]
+	mi := &file_api_tidemark_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4973,7 +5036,7 @@ func (x *AgentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentStatus.ProtoReflect.Descriptor instead.
 func (*AgentStatus) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{60}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *AgentStatus) GetSequence() uint64 {
@@ -5046,7 +5109,7 @@ type SubscribeStart struct {
 
 func (x *SubscribeStart) Reset() {
 	*x = SubscribeStart{}
-	mi := &file_api_tidemark_proto_msgTypes[61]
+	mi := &file_api_tidemark_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5058,7 +5121,7 @@ func (x *SubscribeStart) String() string {
 func (*SubscribeStart) ProtoMessage() {}
 
 func (x *SubscribeStart) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[61]
+	mi := &file_api_tidemark_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5071,7 +5134,7 @@ func (x *SubscribeStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeStart.ProtoReflect.Descriptor instead.
 func (*SubscribeStart) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{61}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *SubscribeStart) GetPrefixes() [][]byte {
@@ -5135,7 +5198,7 @@ type MirrorPosition struct {
 
 func (x *MirrorPosition) Reset() {
 	*x = MirrorPosition{}
-	mi := &file_api_tidemark_proto_msgTypes[62]
+	mi := &file_api_tidemark_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5147,7 +5210,7 @@ func (x *MirrorPosition) String() string {
 func (*MirrorPosition) ProtoMessage() {}
 
 func (x *MirrorPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[62]
+	mi := &file_api_tidemark_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5160,7 +5223,7 @@ func (x *MirrorPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorPosition.ProtoReflect.Descriptor instead.
 func (*MirrorPosition) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{62}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *MirrorPosition) GetIndex() uint64 {
@@ -5189,7 +5252,7 @@ type MirrorDigest struct {
 
 func (x *MirrorDigest) Reset() {
 	*x = MirrorDigest{}
-	mi := &file_api_tidemark_proto_msgTypes[63]
+	mi := &file_api_tidemark_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5201,7 +5264,7 @@ func (x *MirrorDigest) String() string {
 func (*MirrorDigest) ProtoMessage() {}
 
 func (x *MirrorDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[63]
+	mi := &file_api_tidemark_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5214,7 +5277,7 @@ func (x *MirrorDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorDigest.ProtoReflect.Descriptor instead.
 func (*MirrorDigest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{63}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *MirrorDigest) GetRecordCount() uint64 {
@@ -5282,7 +5345,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[64]
+	mi := &file_api_tidemark_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5294,7 +5357,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[64]
+	mi := &file_api_tidemark_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5307,7 +5370,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{64}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *SubscribeResponse) GetSnapshot() *SnapshotStart {
@@ -5421,7 +5484,7 @@ type SnapshotStart struct {
 
 func (x *SnapshotStart) Reset() {
 	*x = SnapshotStart{}
-	mi := &file_api_tidemark_proto_msgTypes[65]
+	mi := &file_api_tidemark_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5433,7 +5496,7 @@ func (x *SnapshotStart) String() string {
 func (*SnapshotStart) ProtoMessage() {}
 
 func (x *SnapshotStart) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[65]
+	mi := &file_api_tidemark_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5446,7 +5509,7 @@ func (x *SnapshotStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotStart.ProtoReflect.Descriptor instead.
 func (*SnapshotStart) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{65}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *SnapshotStart) GetClusterId() string {
@@ -5500,7 +5563,7 @@ type MirrorRecord struct {
 
 func (x *MirrorRecord) Reset() {
 	*x = MirrorRecord{}
-	mi := &file_api_tidemark_proto_msgTypes[66]
+	mi := &file_api_tidemark_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5512,7 +5575,7 @@ func (x *MirrorRecord) String() string {
 func (*MirrorRecord) ProtoMessage() {}
 
 func (x *MirrorRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[66]
+	mi := &file_api_tidemark_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5525,7 +5588,7 @@ func (x *MirrorRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorRecord.ProtoReflect.Descriptor instead.
 func (*MirrorRecord) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{66}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *MirrorRecord) GetKey() []byte {
@@ -5623,7 +5686,7 @@ type StalenessBounds struct {
 
 func (x *StalenessBounds) Reset() {
 	*x = StalenessBounds{}
-	mi := &file_api_tidemark_proto_msgTypes[67]
+	mi := &file_api_tidemark_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5635,7 +5698,7 @@ func (x *StalenessBounds) String() string {
 func (*StalenessBounds) ProtoMessage() {}
 
 func (x *StalenessBounds) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[67]
+	mi := &file_api_tidemark_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5648,7 +5711,7 @@ func (x *StalenessBounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StalenessBounds.ProtoReflect.Descriptor instead.
 func (*StalenessBounds) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{67}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *StalenessBounds) GetBounds() []*StalenessBound {
@@ -5669,7 +5732,7 @@ type StalenessBound struct {
 
 func (x *StalenessBound) Reset() {
 	*x = StalenessBound{}
-	mi := &file_api_tidemark_proto_msgTypes[68]
+	mi := &file_api_tidemark_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5681,7 +5744,7 @@ func (x *StalenessBound) String() string {
 func (*StalenessBound) ProtoMessage() {}
 
 func (x *StalenessBound) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[68]
+	mi := &file_api_tidemark_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5694,7 +5757,7 @@ func (x *StalenessBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StalenessBound.ProtoReflect.Descriptor instead.
 func (*StalenessBound) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{68}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *StalenessBound) GetPrefix() []byte {
@@ -5737,7 +5800,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_api_tidemark_proto_msgTypes[69]
+	mi := &file_api_tidemark_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5749,7 +5812,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[69]
+	mi := &file_api_tidemark_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5762,7 +5825,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{69}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Renewal) GetHeartbeatTime() uint64 {
@@ -6059,11 +6122,15 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\vtraceparent\x18\x05 \x01(\tR\vtraceparent\x12\x1e\n" +
 	"\n" +
 	"tracestate\x18\x06 \x01(\tR\n" +
-	"tracestate\"Z\n" +
+	"tracestate\"\x99\x01\n" +
 	"\vPrefixState\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x1b\n" +
-	"\tkey_count\x18\x03 \x01(\x04R\bkeyCount\"o\n" +
+	"\tkey_count\x18\x03 \x01(\x04R\bkeyCount\x12=\n" +
+	"\rexcluded_keys\x18\x04 \x03(\v2\x18.tidemark.v1.ExcludedKeyR\fexcludedKeys\"5\n" +
+	"\vExcludedKey\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"o\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x126\n" +
@@ -6364,7 +6431,7 @@ func file_api_tidemark_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tidemark_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_tidemark_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_api_tidemark_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_api_tidemark_proto_goTypes = []any{
 	(OperationType)(0),                // 0: tidemark.v1.OperationType
 	(Outcome)(0),                      // 1: tidemark.v1.Outcome
@@ -6412,35 +6479,36 @@ var file_api_tidemark_proto_goTypes = []any{
 	(*DeletePrefixRequest)(nil),       // 43: tidemark.v1.DeletePrefixRequest
 	(*TransactRequest)(nil),           // 44: tidemark.v1.TransactRequest
 	(*PrefixState)(nil),               // 45: tidemark.v1.PrefixState
-	(*Condition)(nil),                 // 46: tidemark.v1.Condition
-	(*Operation)(nil),                 // 47: tidemark.v1.Operation
-	(*WriteResponse)(nil),             // 48: tidemark.v1.WriteResponse
-	(*GetStatusRequest)(nil),          // 49: tidemark.v1.GetStatusRequest
-	(*NodeStatus)(nil),                // 50: tidemark.v1.NodeStatus
-	(*WriteStage)(nil),                // 51: tidemark.v1.WriteStage
-	(*Bottleneck)(nil),                // 52: tidemark.v1.Bottleneck
-	(*WatchRequest)(nil),              // 53: tidemark.v1.WatchRequest
-	(*WatchResponse)(nil),             // 54: tidemark.v1.WatchResponse
-	(*Event)(nil),                     // 55: tidemark.v1.Event
-	(*GetBatch)(nil),                  // 56: tidemark.v1.GetBatch
-	(*GetResultBatch)(nil),            // 57: tidemark.v1.GetResultBatch
-	(*LeasedResult)(nil),              // 58: tidemark.v1.LeasedResult
-	(*WriteBatch)(nil),                // 59: tidemark.v1.WriteBatch
-	(*WriteResultBatch)(nil),          // 60: tidemark.v1.WriteResultBatch
-	(*SubscribeRequest)(nil),          // 61: tidemark.v1.SubscribeRequest
-	(*AgentReport)(nil),               // 62: tidemark.v1.AgentReport
-	(*AgentRegistration)(nil),         // 63: tidemark.v1.AgentRegistration
-	(*AgentStatus)(nil),               // 64: tidemark.v1.AgentStatus
-	(*SubscribeStart)(nil),            // 65: tidemark.v1.SubscribeStart
-	(*MirrorPosition)(nil),            // 66: tidemark.v1.MirrorPosition
-	(*MirrorDigest)(nil),              // 67: tidemark.v1.MirrorDigest
-	(*SubscribeResponse)(nil),         // 68: tidemark.v1.SubscribeResponse
-	(*SnapshotStart)(nil),             // 69: tidemark.v1.SnapshotStart
-	(*MirrorRecord)(nil),              // 70: tidemark.v1.MirrorRecord
-	(*StalenessBounds)(nil),           // 71: tidemark.v1.StalenessBounds
-	(*StalenessBound)(nil),            // 72: tidemark.v1.StalenessBound
-	(*Renewal)(nil),                   // 73: tidemark.v1.Renewal
-	(*timestamppb.Timestamp)(nil),     // 74: google.protobuf.Timestamp
+	(*ExcludedKey)(nil),               // 46: tidemark.v1.ExcludedKey
+	(*Condition)(nil),                 // 47: tidemark.v1.Condition
+	(*Operation)(nil),                 // 48: tidemark.v1.Operation
+	(*WriteResponse)(nil),             // 49: tidemark.v1.WriteResponse
+	(*GetStatusRequest)(nil),          // 50: tidemark.v1.GetStatusRequest
+	(*NodeStatus)(nil),                // 51: tidemark.v1.NodeStatus
+	(*WriteStage)(nil),                // 52: tidemark.v1.WriteStage
+	(*Bottleneck)(nil),                // 53: tidemark.v1.Bottleneck
+	(*WatchRequest)(nil),              // 54: tidemark.v1.WatchRequest
+	(*WatchResponse)(nil),             // 55: tidemark.v1.WatchResponse
+	(*Event)(nil),                     // 56: tidemark.v1.Event
+	(*GetBatch)(nil),                  // 57: tidemark.v1.GetBatch
+	(*GetResultBatch)(nil),            // 58: tidemark.v1.GetResultBatch
+	(*LeasedResult)(nil),              // 59: tidemark.v1.LeasedResult
+	(*WriteBatch)(nil),                // 60: tidemark.v1.WriteBatch
+	(*WriteResultBatch)(nil),          // 61: tidemark.v1.WriteResultBatch
+	(*SubscribeRequest)(nil),          // 62: tidemark.v1.SubscribeRequest
+	(*AgentReport)(nil),               // 63: tidemark.v1.AgentReport
+	(*AgentRegistration)(nil),         // 64: tidemark.v1.AgentRegistration
+	(*AgentStatus)(nil),               // 65: tidemark.v1.AgentStatus
+	(*SubscribeStart)(nil),            // 66: tidemark.v1.SubscribeStart
+	(*MirrorPosition)(nil),            // 67: tidemark.v1.MirrorPosition
+	(*MirrorDigest)(nil),              // 68: tidemark.v1.MirrorDigest
+	(*SubscribeResponse)(nil),         // 69: tidemark.v1.SubscribeResponse
+	(*SnapshotStart)(nil),             // 70: tidemark.v1.SnapshotStart
+	(*MirrorRecord)(nil),              // 71: tidemark.v1.MirrorRecord
+	(*StalenessBounds)(nil),           // 72: tidemark.v1.StalenessBounds
+	(*StalenessBound)(nil),            // 73: tidemark.v1.StalenessBound
+	(*Renewal)(nil),                   // 74: tidemark.v1.Renewal
+	(*timestamppb.Timestamp)(nil),     // 75: google.protobuf.Timestamp
 }
 var file_api_tidemark_proto_depIdxs = []int32{
 	6,  // 0: tidemark.v1.GetRequest.options:type_name -> tidemark.v1.ReadOptions
@@ -6452,11 +6520,11 @@ var file_api_tidemark_proto_depIdxs = []int32{
 	6,  // 6: tidemark.v1.ListRequest.options:type_name -> tidemark.v1.ReadOptions
 	4,  // 7: tidemark.v1.ListResponse.header:type_name -> tidemark.v1.Header
 	5,  // 8: tidemark.v1.ListResponse.records:type_name -> tidemark.v1.Record
-	74, // 9: tidemark.v1.ListHistoryRequest.since:type_name -> google.protobuf.Timestamp
-	74, // 10: tidemark.v1.ListHistoryRequest.until:type_name -> google.protobuf.Timestamp
+	75, // 9: tidemark.v1.ListHistoryRequest.since:type_name -> google.protobuf.Timestamp
+	75, // 10: tidemark.v1.ListHistoryRequest.until:type_name -> google.protobuf.Timestamp
 	6,  // 11: tidemark.v1.ListHistoryRequest.options:type_name -> tidemark.v1.ReadOptions
 	4,  // 12: tidemark.v1.ListHistoryResponse.header:type_name -> tidemark.v1.Header
-	55, // 13: tidemark.v1.ListHistoryResponse.events:type_name -> tidemark.v1.Event
+	56, // 13: tidemark.v1.ListHistoryResponse.events:type_name -> tidemark.v1.Event
 	4,  // 14: tidemark.v1.PlanRevertResponse.header:type_name -> tidemark.v1.Header
 	44, // 15: tidemark.v1.PlanRevertResponse.transaction:type_name -> tidemark.v1.TransactRequest
 	6,  // 16: tidemark.v1.ListRevertChangesRequest.options:type_name -> tidemark.v1.ReadOptions
@@ -6482,90 +6550,91 @@ var file_api_tidemark_proto_depIdxs = []int32{
 	23, // 36: tidemark.v1.IncrementRequest.options:type_name -> tidemark.v1.WriteOptions
 	23, // 37: tidemark.v1.DeleteRequest.options:type_name -> tidemark.v1.WriteOptions
 	23, // 38: tidemark.v1.DeletePrefixRequest.options:type_name -> tidemark.v1.WriteOptions
-	46, // 39: tidemark.v1.TransactRequest.conditions:type_name -> tidemark.v1.Condition
-	47, // 40: tidemark.v1.TransactRequest.operations:type_name -> tidemark.v1.Operation
+	47, // 39: tidemark.v1.TransactRequest.conditions:type_name -> tidemark.v1.Condition
+	48, // 40: tidemark.v1.TransactRequest.operations:type_name -> tidemark.v1.Operation
 	23, // 41: tidemark.v1.TransactRequest.options:type_name -> tidemark.v1.WriteOptions
-	45, // 42: tidemark.v1.Condition.unchanged:type_name -> tidemark.v1.PrefixState
-	0,  // 43: tidemark.v1.Operation.type:type_name -> tidemark.v1.OperationType
-	1,  // 44: tidemark.v1.WriteResponse.outcome:type_name -> tidemark.v1.Outcome
-	2,  // 45: tidemark.v1.WriteResponse.code:type_name -> tidemark.v1.WriteCode
-	26, // 46: tidemark.v1.WriteResponse.fleet:type_name -> tidemark.v1.FleetConfirmation
-	52, // 47: tidemark.v1.NodeStatus.bottlenecks:type_name -> tidemark.v1.Bottleneck
-	51, // 48: tidemark.v1.NodeStatus.write_stages:type_name -> tidemark.v1.WriteStage
-	4,  // 49: tidemark.v1.WatchResponse.header:type_name -> tidemark.v1.Header
-	55, // 50: tidemark.v1.WatchResponse.events:type_name -> tidemark.v1.Event
-	74, // 51: tidemark.v1.Event.time:type_name -> google.protobuf.Timestamp
-	6,  // 52: tidemark.v1.GetBatch.options:type_name -> tidemark.v1.ReadOptions
-	4,  // 53: tidemark.v1.GetResultBatch.header:type_name -> tidemark.v1.Header
-	58, // 54: tidemark.v1.GetResultBatch.leased:type_name -> tidemark.v1.LeasedResult
-	44, // 55: tidemark.v1.WriteBatch.writes:type_name -> tidemark.v1.TransactRequest
-	4,  // 56: tidemark.v1.WriteResultBatch.header:type_name -> tidemark.v1.Header
-	48, // 57: tidemark.v1.WriteResultBatch.results:type_name -> tidemark.v1.WriteResponse
-	65, // 58: tidemark.v1.SubscribeRequest.start:type_name -> tidemark.v1.SubscribeStart
-	66, // 59: tidemark.v1.SubscribeRequest.applied:type_name -> tidemark.v1.MirrorPosition
-	67, // 60: tidemark.v1.SubscribeRequest.digest:type_name -> tidemark.v1.MirrorDigest
-	62, // 61: tidemark.v1.SubscribeRequest.agent:type_name -> tidemark.v1.AgentReport
-	63, // 62: tidemark.v1.AgentReport.registration:type_name -> tidemark.v1.AgentRegistration
-	66, // 63: tidemark.v1.AgentReport.activated:type_name -> tidemark.v1.MirrorPosition
-	3,  // 64: tidemark.v1.AgentStatus.state:type_name -> tidemark.v1.AgentState
-	66, // 65: tidemark.v1.SubscribeStart.position:type_name -> tidemark.v1.MirrorPosition
-	69, // 66: tidemark.v1.SubscribeResponse.snapshot:type_name -> tidemark.v1.SnapshotStart
-	70, // 67: tidemark.v1.SubscribeResponse.records:type_name -> tidemark.v1.MirrorRecord
-	67, // 68: tidemark.v1.SubscribeResponse.digest:type_name -> tidemark.v1.MirrorDigest
-	71, // 69: tidemark.v1.SubscribeResponse.bounds:type_name -> tidemark.v1.StalenessBounds
-	66, // 70: tidemark.v1.SubscribeResponse.commit:type_name -> tidemark.v1.MirrorPosition
-	73, // 71: tidemark.v1.SubscribeResponse.renewal:type_name -> tidemark.v1.Renewal
-	64, // 72: tidemark.v1.SubscribeResponse.agent_status:type_name -> tidemark.v1.AgentStatus
-	72, // 73: tidemark.v1.StalenessBounds.bounds:type_name -> tidemark.v1.StalenessBound
-	7,  // 74: tidemark.v1.Tidemark.Get:input_type -> tidemark.v1.GetRequest
-	9,  // 75: tidemark.v1.Tidemark.MultiGet:input_type -> tidemark.v1.MultiGetRequest
-	11, // 76: tidemark.v1.Tidemark.List:input_type -> tidemark.v1.ListRequest
-	13, // 77: tidemark.v1.Tidemark.ListHistory:input_type -> tidemark.v1.ListHistoryRequest
-	15, // 78: tidemark.v1.Tidemark.PlanRevert:input_type -> tidemark.v1.PlanRevertRequest
-	17, // 79: tidemark.v1.Tidemark.ListRevertChanges:input_type -> tidemark.v1.ListRevertChangesRequest
-	20, // 80: tidemark.v1.Tidemark.ListSchemas:input_type -> tidemark.v1.ListSchemasRequest
-	40, // 81: tidemark.v1.Tidemark.Put:input_type -> tidemark.v1.PutRequest
-	41, // 82: tidemark.v1.Tidemark.Increment:input_type -> tidemark.v1.IncrementRequest
-	42, // 83: tidemark.v1.Tidemark.Delete:input_type -> tidemark.v1.DeleteRequest
-	43, // 84: tidemark.v1.Tidemark.DeletePrefix:input_type -> tidemark.v1.DeletePrefixRequest
-	44, // 85: tidemark.v1.Tidemark.Transact:input_type -> tidemark.v1.TransactRequest
-	25, // 86: tidemark.v1.Tidemark.WaitFleet:input_type -> tidemark.v1.WaitFleetRequest
-	29, // 87: tidemark.v1.Tidemark.Backup:input_type -> tidemark.v1.BackupRequest
-	34, // 88: tidemark.v1.Tidemark.StreamJournal:input_type -> tidemark.v1.StreamJournalRequest
-	36, // 89: tidemark.v1.Tidemark.GetClusterState:input_type -> tidemark.v1.GetClusterStateRequest
-	38, // 90: tidemark.v1.Tidemark.ExportRequestIDs:input_type -> tidemark.v1.ExportRequestIDsRequest
-	49, // 91: tidemark.v1.Tidemark.GetStatus:input_type -> tidemark.v1.GetStatusRequest
-	53, // 92: tidemark.v1.Tidemark.Watch:input_type -> tidemark.v1.WatchRequest
-	61, // 93: tidemark.v1.Tidemark.Subscribe:input_type -> tidemark.v1.SubscribeRequest
-	56, // 94: tidemark.v1.Tidemark.StreamGets:input_type -> tidemark.v1.GetBatch
-	59, // 95: tidemark.v1.Tidemark.StreamWrites:input_type -> tidemark.v1.WriteBatch
-	8,  // 96: tidemark.v1.Tidemark.Get:output_type -> tidemark.v1.GetResponse
-	10, // 97: tidemark.v1.Tidemark.MultiGet:output_type -> tidemark.v1.MultiGetResponse
-	12, // 98: tidemark.v1.Tidemark.List:output_type -> tidemark.v1.ListResponse
-	14, // 99: tidemark.v1.Tidemark.ListHistory:output_type -> tidemark.v1.ListHistoryResponse
-	16, // 100: tidemark.v1.Tidemark.PlanRevert:output_type -> tidemark.v1.PlanRevertResponse
-	18, // 101: tidemark.v1.Tidemark.ListRevertChanges:output_type -> tidemark.v1.ListRevertChangesResponse
-	21, // 102: tidemark.v1.Tidemark.ListSchemas:output_type -> tidemark.v1.ListSchemasResponse
-	48, // 103: tidemark.v1.Tidemark.Put:output_type -> tidemark.v1.WriteResponse
-	48, // 104: tidemark.v1.Tidemark.Increment:output_type -> tidemark.v1.WriteResponse
-	48, // 105: tidemark.v1.Tidemark.Delete:output_type -> tidemark.v1.WriteResponse
-	48, // 106: tidemark.v1.Tidemark.DeletePrefix:output_type -> tidemark.v1.WriteResponse
-	48, // 107: tidemark.v1.Tidemark.Transact:output_type -> tidemark.v1.WriteResponse
-	26, // 108: tidemark.v1.Tidemark.WaitFleet:output_type -> tidemark.v1.FleetConfirmation
-	30, // 109: tidemark.v1.Tidemark.Backup:output_type -> tidemark.v1.BackupResponse
-	35, // 110: tidemark.v1.Tidemark.StreamJournal:output_type -> tidemark.v1.StreamJournalResponse
-	37, // 111: tidemark.v1.Tidemark.GetClusterState:output_type -> tidemark.v1.GetClusterStateResponse
-	39, // 112: tidemark.v1.Tidemark.ExportRequestIDs:output_type -> tidemark.v1.ExportRequestIDsResponse
-	50, // 113: tidemark.v1.Tidemark.GetStatus:output_type -> tidemark.v1.NodeStatus
-	54, // 114: tidemark.v1.Tidemark.Watch:output_type -> tidemark.v1.WatchResponse
-	68, // 115: tidemark.v1.Tidemark.Subscribe:output_type -> tidemark.v1.SubscribeResponse
-	57, // 116: tidemark.v1.Tidemark.StreamGets:output_type -> tidemark.v1.GetResultBatch
-	60, // 117: tidemark.v1.Tidemark.StreamWrites:output_type -> tidemark.v1.WriteResultBatch
-	96, // [96:118] is the sub-list for method output_type
-	74, // [74:96] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	46, // 42: tidemark.v1.PrefixState.excluded_keys:type_name -> tidemark.v1.ExcludedKey
+	45, // 43: tidemark.v1.Condition.unchanged:type_name -> tidemark.v1.PrefixState
+	0,  // 44: tidemark.v1.Operation.type:type_name -> tidemark.v1.OperationType
+	1,  // 45: tidemark.v1.WriteResponse.outcome:type_name -> tidemark.v1.Outcome
+	2,  // 46: tidemark.v1.WriteResponse.code:type_name -> tidemark.v1.WriteCode
+	26, // 47: tidemark.v1.WriteResponse.fleet:type_name -> tidemark.v1.FleetConfirmation
+	53, // 48: tidemark.v1.NodeStatus.bottlenecks:type_name -> tidemark.v1.Bottleneck
+	52, // 49: tidemark.v1.NodeStatus.write_stages:type_name -> tidemark.v1.WriteStage
+	4,  // 50: tidemark.v1.WatchResponse.header:type_name -> tidemark.v1.Header
+	56, // 51: tidemark.v1.WatchResponse.events:type_name -> tidemark.v1.Event
+	75, // 52: tidemark.v1.Event.time:type_name -> google.protobuf.Timestamp
+	6,  // 53: tidemark.v1.GetBatch.options:type_name -> tidemark.v1.ReadOptions
+	4,  // 54: tidemark.v1.GetResultBatch.header:type_name -> tidemark.v1.Header
+	59, // 55: tidemark.v1.GetResultBatch.leased:type_name -> tidemark.v1.LeasedResult
+	44, // 56: tidemark.v1.WriteBatch.writes:type_name -> tidemark.v1.TransactRequest
+	4,  // 57: tidemark.v1.WriteResultBatch.header:type_name -> tidemark.v1.Header
+	49, // 58: tidemark.v1.WriteResultBatch.results:type_name -> tidemark.v1.WriteResponse
+	66, // 59: tidemark.v1.SubscribeRequest.start:type_name -> tidemark.v1.SubscribeStart
+	67, // 60: tidemark.v1.SubscribeRequest.applied:type_name -> tidemark.v1.MirrorPosition
+	68, // 61: tidemark.v1.SubscribeRequest.digest:type_name -> tidemark.v1.MirrorDigest
+	63, // 62: tidemark.v1.SubscribeRequest.agent:type_name -> tidemark.v1.AgentReport
+	64, // 63: tidemark.v1.AgentReport.registration:type_name -> tidemark.v1.AgentRegistration
+	67, // 64: tidemark.v1.AgentReport.activated:type_name -> tidemark.v1.MirrorPosition
+	3,  // 65: tidemark.v1.AgentStatus.state:type_name -> tidemark.v1.AgentState
+	67, // 66: tidemark.v1.SubscribeStart.position:type_name -> tidemark.v1.MirrorPosition
+	70, // 67: tidemark.v1.SubscribeResponse.snapshot:type_name -> tidemark.v1.SnapshotStart
+	71, // 68: tidemark.v1.SubscribeResponse.records:type_name -> tidemark.v1.MirrorRecord
+	68, // 69: tidemark.v1.SubscribeResponse.digest:type_name -> tidemark.v1.MirrorDigest
+	72, // 70: tidemark.v1.SubscribeResponse.bounds:type_name -> tidemark.v1.StalenessBounds
+	67, // 71: tidemark.v1.SubscribeResponse.commit:type_name -> tidemark.v1.MirrorPosition
+	74, // 72: tidemark.v1.SubscribeResponse.renewal:type_name -> tidemark.v1.Renewal
+	65, // 73: tidemark.v1.SubscribeResponse.agent_status:type_name -> tidemark.v1.AgentStatus
+	73, // 74: tidemark.v1.StalenessBounds.bounds:type_name -> tidemark.v1.StalenessBound
+	7,  // 75: tidemark.v1.Tidemark.Get:input_type -> tidemark.v1.GetRequest
+	9,  // 76: tidemark.v1.Tidemark.MultiGet:input_type -> tidemark.v1.MultiGetRequest
+	11, // 77: tidemark.v1.Tidemark.List:input_type -> tidemark.v1.ListRequest
+	13, // 78: tidemark.v1.Tidemark.ListHistory:input_type -> tidemark.v1.ListHistoryRequest
+	15, // 79: tidemark.v1.Tidemark.PlanRevert:input_type -> tidemark.v1.PlanRevertRequest
+	17, // 80: tidemark.v1.Tidemark.ListRevertChanges:input_type -> tidemark.v1.ListRevertChangesRequest
+	20, // 81: tidemark.v1.Tidemark.ListSchemas:input_type -> tidemark.v1.ListSchemasRequest
+	40, // 82: tidemark.v1.Tidemark.Put:input_type -> tidemark.v1.PutRequest
+	41, // 83: tidemark.v1.Tidemark.Increment:input_type -> tidemark.v1.IncrementRequest
+	42, // 84: tidemark.v1.Tidemark.Delete:input_type -> tidemark.v1.DeleteRequest
+	43, // 85: tidemark.v1.Tidemark.DeletePrefix:input_type -> tidemark.v1.DeletePrefixRequest
+	44, // 86: tidemark.v1.Tidemark.Transact:input_type -> tidemark.v1.TransactRequest
+	25, // 87: tidemark.v1.Tidemark.WaitFleet:input_type -> tidemark.v1.WaitFleetRequest
+	29, // 88: tidemark.v1.Tidemark.Backup:input_type -> tidemark.v1.BackupRequest
+	34, // 89: tidemark.v1.Tidemark.StreamJournal:input_type -> tidemark.v1.StreamJournalRequest
+	36, // 90: tidemark.v1.Tidemark.GetClusterState:input_type -> tidemark.v1.GetClusterStateRequest
+	38, // 91: tidemark.v1.Tidemark.ExportRequestIDs:input_type -> tidemark.v1.ExportRequestIDsRequest
+	50, // 92: tidemark.v1.Tidemark.GetStatus:input_type -> tidemark.v1.GetStatusRequest
+	54, // 93: tidemark.v1.Tidemark.Watch:input_type -> tidemark.v1.WatchRequest
+	62, // 94: tidemark.v1.Tidemark.Subscribe:input_type -> tidemark.v1.SubscribeRequest
+	57, // 95: tidemark.v1.Tidemark.StreamGets:input_type -> tidemark.v1.GetBatch
+	60, // 96: tidemark.v1.Tidemark.StreamWrites:input_type -> tidemark.v1.WriteBatch
+	8,  // 97: tidemark.v1.Tidemark.Get:output_type -> tidemark.v1.GetResponse
+	10, // 98: tidemark.v1.Tidemark.MultiGet:output_type -> tidemark.v1.MultiGetResponse
+	12, // 99: tidemark.v1.Tidemark.List:output_type -> tidemark.v1.ListResponse
+	14, // 100: tidemark.v1.Tidemark.ListHistory:output_type -> tidemark.v1.ListHistoryResponse
+	16, // 101: tidemark.v1.Tidemark.PlanRevert:output_type -> tidemark.v1.PlanRevertResponse
+	18, // 102: tidemark.v1.Tidemark.ListRevertChanges:output_type -> tidemark.v1.ListRevertChangesResponse
+	21, // 103: tidemark.v1.Tidemark.ListSchemas:output_type -> tidemark.v1.ListSchemasResponse
+	49, // 104: tidemark.v1.Tidemark.Put:output_type -> tidemark.v1.WriteResponse
+	49, // 105: tidemark.v1.Tidemark.Increment:output_type -> tidemark.v1.WriteResponse
+	49, // 106: tidemark.v1.Tidemark.Delete:output_type -> tidemark.v1.WriteResponse
+	49, // 107: tidemark.v1.Tidemark.DeletePrefix:output_type -> tidemark.v1.WriteResponse
+	49, // 108: tidemark.v1.Tidemark.Transact:output_type -> tidemark.v1.WriteResponse
+	26, // 109: tidemark.v1.Tidemark.WaitFleet:output_type -> tidemark.v1.FleetConfirmation
+	30, // 110: tidemark.v1.Tidemark.Backup:output_type -> tidemark.v1.BackupResponse
+	35, // 111: tidemark.v1.Tidemark.StreamJournal:output_type -> tidemark.v1.StreamJournalResponse
+	37, // 112: tidemark.v1.Tidemark.GetClusterState:output_type -> tidemark.v1.GetClusterStateResponse
+	39, // 113: tidemark.v1.Tidemark.ExportRequestIDs:output_type -> tidemark.v1.ExportRequestIDsResponse
+	51, // 114: tidemark.v1.Tidemark.GetStatus:output_type -> tidemark.v1.NodeStatus
+	55, // 115: tidemark.v1.Tidemark.Watch:output_type -> tidemark.v1.WatchResponse
+	69, // 116: tidemark.v1.Tidemark.Subscribe:output_type -> tidemark.v1.SubscribeResponse
+	58, // 117: tidemark.v1.Tidemark.StreamGets:output_type -> tidemark.v1.GetResultBatch
+	61, // 118: tidemark.v1.Tidemark.StreamWrites:output_type -> tidemark.v1.WriteResultBatch
+	97, // [97:119] is the sub-list for method output_type
+	75, // [75:97] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemark_proto_init() }
@@ -6578,21 +6647,21 @@ func file_api_tidemark_proto_init() {
 	file_api_tidemark_proto_msgTypes[36].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[37].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[38].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[43].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[44].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[50].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[45].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[51].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[57].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[52].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[58].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[66].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[69].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[59].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[67].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[70].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemark_proto_rawDesc), len(file_api_tidemark_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   70,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,6 +21,8 @@ type Transaction struct {
 	IsPush bool
 	// Unchanged, if not nil, is a further condition.
 	Unchanged *PrefixState
+	// ExcludedKeys, in key order, may change although Unchanged covers them. A node of an earlier release excludes none.
+	ExcludedKeys []ExcludedKey
 	// RequestID identifies the write across attempts and processes: a repeated
 	// write returns the first outcome. By default the Client generates one.
 	RequestID string
@@ -42,6 +44,13 @@ type PrefixState struct {
 	Cursor uint64
 	// KeyCount is the number of keys under Prefix at Cursor.
 	KeyCount uint64
+}
+
+// ExcludedKey is a key that exists under a PrefixState's Prefix at its Cursor.
+type ExcludedKey struct {
+	Key string
+	// Index is the number of keys under Prefix that precede Key at Cursor.
+	Index uint64
 }
 
 // Operation is one change of a Transaction.
@@ -194,6 +203,9 @@ func encodeTransaction(transaction Transaction) *api.TransactRequest {
 	}
 	if state := transaction.Unchanged; state != nil {
 		unchanged := &api.PrefixState{Prefix: []byte(state.Prefix), Cursor: state.Cursor, KeyCount: state.KeyCount}
+		for _, excluded := range transaction.ExcludedKeys {
+			unchanged.ExcludedKeys = append(unchanged.ExcludedKeys, &api.ExcludedKey{Key: []byte(excluded.Key), Index: excluded.Index})
+		}
 		request.Conditions = append(request.Conditions, &api.Condition{Unchanged: unchanged})
 	}
 	for i, operation := range transaction.Operations {

@@ -19,6 +19,9 @@ import (
 	"github.com/dosmark/tidemark/internal/serving/forward"
 )
 
+// maxReplanCount bounds the further comparisons after a failed guard, as when ignored keys are created.
+const maxReplanCount = 5
+
 // planFlags are the flags of the commands that save a changeset.Plan.
 type planFlags struct {
 	*writeFlags
@@ -73,7 +76,7 @@ func (f *planFlags) runPlan(command *cobra.Command, c *client.Client, plan chang
 	if missingFlag != nil {
 		return f.reportPlan(command, plan, planResult{}, missingFlag)
 	}
-	result, err := f.savePlan(command, c, plan)
+	result, err := f.savePlan(command, c, plan, maxReplanCount)
 	if isScanRefusal(err) && !plan.ExceedsScanLimit {
 		plan.ExceedsScanLimit = true
 		return f.runPlan(command, c, plan, nil)
@@ -123,7 +126,7 @@ func (f *planFlags) checkSchemas(ctx context.Context, c *client.Client, plan cha
 	return &client.WriteError{Outcome: api.Outcome_OUTCOME_REFUSED, Code: api.WriteCode_WRITE_CODE_SCHEMA_VIOLATED, Reason: reason}
 }
 
-func (f *planFlags) savePlan(command *cobra.Command, c *client.Client, plan changeset.Plan) (planResult, error) {
+func (f *planFlags) savePlan(command *cobra.Command, c *client.Client, plan changeset.Plan, remainingReplanCount int) (planResult, error) {
 	saver := changeset.Saver{Cluster: c, Timeout: f.timeout}
 	remaining, cursor := plan.Changes, plan.Base.Cursor
 	push, isWithinLimits := plan.BuildPush()
@@ -133,14 +136,14 @@ func (f *planFlags) savePlan(command *cobra.Command, c *client.Client, plan chan
 			return result, err
 		}
 		isGuardedTree := plan.GuardsPrefix && plan.PlanAgain != nil && len(remaining) <= kv.MaxOperationCount
-		if isGuardedTree {
+		if isGuardedTree && remainingReplanCount > 0 {
 			again, err := plan.PlanAgain()
 			if err != nil {
 				return planResult{}, err
 			}
 			if plan.HasSameChanges(again) {
-				plan.GuardsPrefix = false
-				return f.savePlan(command, c, plan)
+				plan.Base, plan.ExcludedKeys, plan.GuardsPrefix = again.Base, again.ExcludedKeys, again.GuardsPrefix
+				return f.savePlan(command, c, plan, remainingReplanCount-1)
 			}
 		}
 		remaining, cursor, err = saver.ListRemainingChanges(command.Context(), remaining)

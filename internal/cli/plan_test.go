@@ -2,6 +2,9 @@ package cli
 
 import (
 	"fmt"
+	"io"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -10,6 +13,7 @@ import (
 
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/cli/changeset"
+	"github.com/dosmark/tidemark/internal/cli/filetree"
 	"github.com/dosmark/tidemark/internal/model/kv"
 )
 
@@ -35,7 +39,11 @@ func runOutdatedPlan(shell testShell, prefix string, changeCount int, flagLine s
 		if prefix == contestedPrefix {
 			again.Changes = nil
 		}
-		plan.PlanAgain = func() (changeset.Plan, error) { return again, nil }
+		plan.PlanAgain = func() (changeset.Plan, error) {
+			result, err := c.Get(shell.t.Context(), prefix, client.WithLinearizability())
+			again.Base.Cursor, again.Base.KeyCount = result.Cursor, 1 // interfere has added one key.
+			return again, err
+		}
 		interfere()
 		return flags.runPlan(command, c, plan, nil)
 	})
@@ -47,6 +55,51 @@ func TestPlanOverwritesNoConcurrentEdit(t *testing.T) {
 	checkConflictingEdit(t, shell)
 	checkEditOfAnotherKey(t, shell)
 	checkDelayedPartOfEarlierRun(t, shell)
+	checkEditBesideIgnoredKeys(t, shell)
+}
+
+// K1016. Ignored keys change after every comparison, and another write follows the last one.
+func checkEditBesideIgnoredKeys(t *testing.T, shell testShell) {
+	filePath := filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(filePath, []byte("new"), 0o600))
+	tree := filetree.Tree{Paths: map[string]string{"a": filePath, "b": filePath}}
+	for index, edit := range []string{"", "put %sb edit", "put %sc edit", "put %sz edit", "delete %sb"} {
+		prefix, command := fmt.Sprint("ignored", index, "/"), &cobra.Command{}
+		command.SetContext(t.Context())
+		command.SetErr(io.Discard)
+		flags := addPlanFlags(command)
+		require.NoError(t, command.ParseFlags(shell.buildArguments("apply")[1:]))
+		putKeys := func(names ...string) {
+			for _, name := range names {
+				shell.runCommand("put "+prefix+name+" new", "", exitSuccess)
+			}
+		}
+		putKeys(".heartbeat", "b", "d.bak")
+		err := flags.runWithClient(func(c *client.Client) error {
+			planTree := func() (changeset.Plan, error) {
+				plan, err := changeset.PlanTree(t.Context(), tree, flags.newLinearizableRead().listPages(t.Context(), c, prefix), changeset.TreeOptions{Prefix: prefix, Prunes: true})
+				putKeys(".heartbeat", "d.bak")
+				return plan.Plan, err
+			}
+			plan, err := planTree()
+			require.NoError(t, err)
+			putKeys(".created")
+			plan.PlanAgain = func() (changeset.Plan, error) {
+				again, err := planTree()
+				if edit != "" && plan.HasSameChanges(again) {
+					shell.runCommand(fmt.Sprintf(edit, prefix), "", exitSuccess)
+				}
+				return again, err
+			}
+			_, err = flags.savePlan(command, c, plan, maxReplanCount)
+			return err
+		})
+		if edit == "" {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "look at tidemark diff", edit)
+		}
+	}
 }
 
 func checkConflictingEdit(t *testing.T, shell testShell) {

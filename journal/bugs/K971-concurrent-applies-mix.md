@@ -12,6 +12,6 @@ Runs can still mix under a large prefix, in parts, or where the directory shares
 **Review.** The first version also guarded a pruned prefix with ignored keys, so a changing `.heartbeat` refused every run, and `--in-parts` split a change that fits one write.
 
 **Second review.** Dropping the guard for any ignored key, or with `--in-parts`, let runs mix again. After a failed guard, `apply` now compares again. It falls back on its keys' own conditions only if the changes are the same, and is otherwise refused.
-Two runs can still mix if both fall back at the same moment, beside an ignored key that keeps changing.
+[K1016](K1016-applies-mix-beside-an-ignored-key.md) has replaced that fallback.
 
 **Test.** `changeset.TestTreeThatOwnsItsPrefixDependsOnEveryKeyOfIt`.

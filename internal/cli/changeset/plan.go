@@ -39,6 +39,8 @@ type Plan struct {
 	Changes []Change
 	// GuardsPrefix makes a push depend on the other keys under the prefix too, where a condition can cover them.
 	GuardsPrefix bool
+	// ExcludedKeys, in key order, are outside the plan's scope, so the condition on the prefix omits them.
+	ExcludedKeys []client.ExcludedKey
 	// PlanAgain, if not nil, repeats the comparison. If the guard fails and the changes are still the same, only keys outside the plan's scope have changed.
 	PlanAgain func() (Plan, error)
 	// ExceedsScanLimit is set once the writer has refused a condition on the prefix for the size of its keys.
@@ -72,15 +74,19 @@ func (p Plan) BuildPush() (push client.Transaction, isWithinLimits bool) {
 		keySize, valueSize = keySize+len(change.Key), valueSize+len(change.Value)
 	}
 	fitsKeyConditions := len(p.Changes) <= kv.MaxOperationCount && 2*keySize+valueSize <= kv.MaxPushSize
+	guardSize := 2 * len(p.Base.Prefix)
+	for _, excluded := range p.ExcludedKeys {
+		guardSize += 2*len(excluded.Key) + 1
+	}
 	fitsPrefixCondition := !p.ExceedsScanLimit && len(p.Changes) <= kv.MaxPushOperationCount && p.Base.KeyCount <= kv.MaxScannedKeyCount &&
-		2*len(p.Base.Prefix)+keySize+valueSize <= kv.MaxPushSize
+		guardSize+keySize+valueSize <= kv.MaxPushSize
 	if !fitsKeyConditions && !fitsPrefixCondition {
 		return client.Transaction{}, false
 	}
 	push = buildTransaction(p.Changes)
 	push.IsPush = true
 	if !fitsKeyConditions || p.GuardsPrefix && fitsPrefixCondition {
-		push.Conditions, push.Unchanged = nil, &p.Base
+		push.Conditions, push.Unchanged, push.ExcludedKeys = nil, &p.Base, p.ExcludedKeys
 	}
 	return push, true
 }

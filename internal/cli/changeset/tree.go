@@ -1,6 +1,7 @@
 package changeset
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -12,6 +13,25 @@ import (
 	"github.com/dosmark/tidemark/internal/cli/filetree"
 	"github.com/dosmark/tidemark/internal/model/kv"
 )
+
+// maxExcludedKeyCount bounds the ranges that the writer scans for one push.
+const maxExcludedKeyCount = 100
+
+// ignoredKey is an existing key that TreeOptions.Filter ignores.
+type ignoredKey struct {
+	client.ExcludedKey
+	version uint64
+}
+
+// selectExcludedKeys returns, in key order, the most recently changed of keys, which it reorders.
+func selectExcludedKeys(keys []ignoredKey) (excludedKeys []client.ExcludedKey) {
+	slices.SortFunc(keys, func(a, b ignoredKey) int { return cmp.Compare(b.version, a.version) })
+	for _, key := range keys[:min(len(keys), maxExcludedKeyCount)] {
+		excludedKeys = append(excludedKeys, key.ExcludedKey)
+	}
+	slices.SortFunc(excludedKeys, func(a, b client.ExcludedKey) int { return cmp.Compare(a.Index, b.Index) })
+	return excludedKeys
+}
 
 // TreeOptions says how a tree is compared with a prefix.
 type TreeOptions struct {
@@ -39,18 +59,22 @@ type TreePlan struct {
 func PlanTree(ctx context.Context, tree filetree.Tree, pages iter.Seq2[client.Page, error], options TreeOptions) (TreePlan, error) {
 	plan := TreePlan{Plan: Plan{Base: client.PrefixState{Prefix: options.Prefix}}}
 	unmatchedPaths := maps.Clone(tree.Paths)
+	var ignoredKeys []ignoredKey
 	for page, err := range pages {
 		if err != nil {
 			return TreePlan{}, err
 		}
 		plan.Base.Cursor = page.Cursor
-		plan.Base.KeyCount += uint64(len(page.Records))
 		for _, record := range page.Records {
+			plan.Base.KeyCount++
 			name := strings.TrimPrefix(record.Key, options.Prefix)
 			filePath, hasFile := unmatchedPaths[name]
 			delete(unmatchedPaths, name)
 			if !hasFile && options.Filter.IsIgnored(name) {
 				plan.ExtraKeys = append(plan.ExtraKeys, record.Key)
+				if len(record.Key) < kv.MaxKeySize { // The range after it starts with one more byte.
+					ignoredKeys = append(ignoredKeys, ignoredKey{client.ExcludedKey{Key: record.Key, Index: plan.Base.KeyCount - 1}, record.Version})
+				}
 				continue
 			}
 			plan.ManagedKeyCount++
@@ -76,6 +100,7 @@ func PlanTree(ctx context.Context, tree filetree.Tree, pages iter.Seq2[client.Pa
 		}
 	}
 	plan.sortChanges()
+	plan.ExcludedKeys = selectExcludedKeys(ignoredKeys)
 	// If the tree stands for every key that is not ignored, two runs must not mix.
 	plan.GuardsPrefix = !slices.ContainsFunc(plan.ExtraKeys, func(key string) bool { return !options.Filter.IsIgnored(strings.TrimPrefix(key, options.Prefix)) })
 	return plan, nil

@@ -1,6 +1,7 @@
 package native
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -75,17 +76,20 @@ func newSingleWrite(operation *api.Operation, ifVersion *uint64, options *api.Wr
 
 func convertWrite(request *api.TransactRequest) (service.WriteRequest, error) {
 	transaction := &txn.Transaction{
-		Conditions: make([]*txn.Condition, len(request.Conditions)),
+		Conditions: make([]*txn.Condition, 0, len(request.Conditions)),
 		Then:       make([]*txn.Operation, len(request.Operations)),
 	}
 	for i, condition := range request.Conditions {
 		switch state := condition.Unchanged; {
 		case state == nil:
-			transaction.Conditions[i] = txn.NewVersionCondition(condition.Key, condition.Version)
+			transaction.Conditions = append(transaction.Conditions, txn.NewVersionCondition(condition.Key, condition.Version))
 		case len(condition.Key) > 0 || condition.Version != 0:
 			return service.WriteRequest{}, fmt.Errorf(`%w: condition %d has both "unchanged" and a key or version`, service.ErrInvalid, i+1)
 		default:
-			transaction.Conditions[i] = txn.NewUnchangedCondition(kv.NewPrefixRange(state.Prefix), state.Cursor, state.KeyCount)
+			var err error
+			if transaction.Conditions, err = appendUnchangedConditions(transaction.Conditions, state); err != nil {
+				return service.WriteRequest{}, fmt.Errorf("%w: condition %d: %w", service.ErrInvalid, i+1, err)
+			}
 		}
 	}
 	for i, operation := range request.Operations {
@@ -129,6 +133,24 @@ func convertPush(transaction *txn.Transaction) *txn.Transaction {
 		push.IsPush = false
 	}
 	return push
+}
+
+// appendUnchangedConditions appends one condition for each range between the excluded keys of state.
+func appendUnchangedConditions(conditions []*txn.Condition, state *api.PrefixState) ([]*txn.Condition, error) {
+	if count := len(conditions) + len(state.ExcludedKeys); len(state.ExcludedKeys) > 0 && count >= kv.MaxOperationCount {
+		return nil, fmt.Errorf("excluded_keys raises the number of conditions to %d; the limit is %d", count+1, kv.MaxOperationCount)
+	}
+	remaining, firstIndex := kv.NewPrefixRange(state.Prefix), uint64(0)
+	for _, excluded := range state.ExcludedKeys {
+		if !remaining.ContainsKey(excluded.Key) || excluded.Index < firstIndex || excluded.Index >= state.KeyCount {
+			return nil, fmt.Errorf("excluded key %.100q with index %d is out of order, outside the prefix, or beyond key_count %d", excluded.Key, excluded.Index, state.KeyCount)
+		}
+		if !bytes.Equal(remaining.Key, excluded.Key) {
+			conditions = append(conditions, txn.NewUnchangedCondition(kv.Range{Key: remaining.Key, End: excluded.Key}, state.Cursor, excluded.Index-firstIndex))
+		}
+		remaining.Key, firstIndex = append(slices.Clip(excluded.Key), 0), excluded.Index+1
+	}
+	return append(conditions, txn.NewUnchangedCondition(remaining, state.Cursor, state.KeyCount-firstIndex)), nil
 }
 
 // keepLeasesOfEditedKeys keeps a read-modify-write from making a temporary key permanent. transaction is the conversion of request.
