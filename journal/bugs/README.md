@@ -588,3 +588,9 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1004](K1004-unreachable-holder-is-removed.md): the only voter with the oldest history is removed while the others cannot reach it
 - [K1005](K1005-remark-about-space-never-ends.md): the check before a disk's replacement never passes while equal disks limit the archives
 - [K1006](K1006-size-limit-drops-history-silently.md): `history.bytes` drops changes before their duration ends, and nothing says so
+- [K1013](K1013-second-restore-lifts-a-ban.md): a second restore makes an agent remove a ban, and confirmations succeed
+- [K1014](K1014-agent-delivers-an-expired-grant-after-a-reboot.md): after a reboot of all voters, a running agent delivers an expired grant, and confirms
+- [K1015](K1015-etcd-watch-resumes-across-a-restore.md): after a restore, etcd watches that have received lost changes resume without an error
+- [K1016](K1016-applies-mix-beside-an-ignored-key.md): concurrent runs of `apply` mix beside an ignored key that changes
+- [K1017](K1017-expiry-beside-an-invalid-key-keeps-the-file.md): beside an invalid key, an expiry is taken for a deletion, and the file becomes permanent
+- [K1018](K1018-restarted-agent-keeps-an-expired-file.md): an agent that restarts while it is cut off keeps the file of an expired key
