@@ -116,7 +116,27 @@ func compareProgress(a, b *api.NodeStatus) int {
 	return cmp.Or(cmp.Compare(a.GetCursor(), b.GetCursor()), cmp.Compare(a.GetBatchIndex(), b.GetBatchIndex()))
 }
 
-// fillMissingIndexes gives a node of an earlier release, which reports no index, the greatest one at its cursor, so that it does not seem to be behind.
+// fetchMissingIndexes sets the index of each node of an earlier release, which reports none, if another endpoint of its cluster has the same cursor and none a greater one.
+func (f *clientFlags) fetchMissingIndexes(ctx context.Context, pool *transport.Pool, endpoints []string, statuses []*api.NodeStatus) {
+	for index, nodeStatus := range statuses {
+		isTied, isBehind := false, false
+		for _, other := range statuses {
+			if other != nodeStatus && other.GetClusterId() == nodeStatus.GetClusterId() {
+				isTied, isBehind = isTied || other.GetCursor() == nodeStatus.GetCursor(), isBehind || other.GetCursor() > nodeStatus.GetCursor()
+			}
+		}
+		if nodeStatus.GetClusterId() == "" || nodeStatus.GetBatchIndex() != 0 || !isTied || isBehind {
+			continue
+		}
+		_ = pool.UseConnection(endpoints[index], func(connection *grpc.ClientConn) error { // After a failure, fillMissingIndexes applies.
+			position, err := f.newBackupSource(pool, connection).FetchPosition(ctx)
+			nodeStatus.BatchIndex = position.Index
+			return err
+		})
+	}
+}
+
+// fillMissingIndexes gives a node whose index is unknown the greatest one at its cursor, so that it does not seem to be behind.
 func fillMissingIndexes(statuses []*api.NodeStatus) {
 	for _, nodeStatus := range statuses {
 		if nodeStatus.GetClusterId() == "" || nodeStatus.GetBatchIndex() != 0 {
@@ -159,6 +179,9 @@ func (f *clientFlags) callFreshestEndpoint(
 			if err := checkSameCluster(endpoints, statuses); err != nil {
 				return err
 			}
+		}
+		if keepsGreatestCursor {
+			f.fetchMissingIndexes(ctx, pool, endpoints, statuses)
 		}
 		fillMissingIndexes(statuses)
 		getStatus := func(endpoint string) *api.NodeStatus { return statuses[slices.Index(endpoints, endpoint)] }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/internal/model/batch"
 )
 
 // indexedSource reports batchIndex. Unless refusal is codes.OK, it refuses every backup.
@@ -42,6 +43,32 @@ func TestStaleBackupPrefersTheLaterBatchAtOneCursor(t *testing.T) {
 	lowerCursor := serveFakeNode(t, indexedSource{fakeBackupSource{cursor: 4, isPartitioned: true, sourceID: "lower"}, 0, codes.OK})
 	for _, last := range []string{lowerCursor, earlierRelease} {
 		require.Contains(t, runWithoutTLS(t, exitSuccess, "backup", path, "--allow-stale", "--endpoint", behind+","+ahead+","+last), "ahead")
+	}
+}
+
+// hiddenIndexSource reports hiddenIndex only at the end of a backup for the journal.
+type hiddenIndexSource struct {
+	indexedSource
+	hiddenIndex uint64
+}
+
+func (s hiddenIndexSource) Backup(request *api.BackupRequest, stream api.Tidemark_BackupServer) error {
+	if !request.ForJournal {
+		return s.indexedSource.Backup(request, stream)
+	}
+	position := batch.Position{Epoch: 1, Index: s.hiddenIndex, Cursor: s.cursor}
+	return stream.Send(&api.BackupResponse{End: &api.BackupEnd{JournalStart: &api.JournalStart{Position: batch.AppendPosition(nil, position)}}})
+}
+
+// K1020.
+func TestStaleBackupRanksANodeOfAnEarlierReleaseByItsBatch(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "backup")
+	current := serveFakeNode(t, indexedSource{fakeBackupSource{cursor: 5, isPartitioned: true, sourceID: "current"}, 9, codes.OK})
+	for hiddenIndex, expected := range map[uint64]string{8: "current", 10: "earlier"} {
+		earlier := serveFakeNode(t, hiddenIndexSource{indexedSource{fakeBackupSource{cursor: 5, isPartitioned: true, sourceID: "earlier"}, 0, codes.OK}, hiddenIndex})
+		for _, endpoints := range []string{earlier + "," + current, current + "," + earlier} {
+			require.Contains(t, runWithoutTLS(t, exitSuccess, "backup", path, "--allow-stale", "--endpoint", endpoints), expected)
+		}
 	}
 }
 

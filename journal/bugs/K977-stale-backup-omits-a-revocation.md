@@ -10,6 +10,6 @@
 
 **Cost.** A node that lacks only heartbeats counts as behind too, so if the first is unavailable, the operator must omit it.
 
-**Remainder.** Nodes of earlier releases report no index, so such a node ranks with the greatest index at its cursor, and the given order decides. The first version ranked them last, and a tester showed that this lost a revocation during an upgrade. The second ignored all indexes beside such a node, even one at a lower cursor, which lost it again.
+**Earlier releases.** Their nodes report no index; see [K1020](K1020-stale-backup-prefers-an-earlier-release.md). The first version ranked them last, and a tester showed that this lost a revocation during an upgrade. The second ignored all indexes beside such a node, even one at a lower cursor, which lost it again.
 
 **Test.** `cli.TestStaleBackupPrefersTheLaterBatchAtOneCursor`.

@@ -75,6 +75,16 @@ func (s Source) Write(ctx context.Context, output io.Writer) (Summary, error) {
 	return summary, buffered.Flush()
 }
 
+// FetchPosition returns the newest batch of a node whose status lacks it. It reads and discards a whole backup, without a proof.
+func (s Source) FetchPosition(ctx context.Context) (batch.Position, error) {
+	s.OmitsProof, s.IgnoresStalenessBound, s.IsForJournal = true, true, true
+	summary, err := s.copyStream(ctx, newFrameWriter(bufio.NewWriter(io.Discard), batch.LatestFormatVersion))
+	if err != nil {
+		return batch.Position{}, err
+	}
+	return batch.ParsePosition(summary.JournalStart.GetPosition())
+}
+
 // copyStream needs only one call, so a load balancer cannot spread the backup over several nodes.
 func (s Source) copyStream(ctx context.Context, frames *frameWriter) (Summary, error) {
 	ctx, cancel := context.WithCancel(ctx)
