@@ -58,6 +58,7 @@ func TestWatchIsStaleUntilItHasTheChangesOfItsNodesOutage(t *testing.T) {
 	node := testnode.Start(t, testnode.Options{})
 	node.Liveness.SetFault("test", "the node applies a backlog")
 	checkWatchIsStaleUntilCurrent(t, node, kv.LaggingWatchReason, func(uint64) bool {
+		node.Writer.SetPaused(true) // A put can return before the writer has passed its batch to Liveness.
 		node.Liveness.ClearFault("test")
 		return true
 	})
