@@ -4,6 +4,10 @@ package traefik
 import (
 	"bytes"
 	"crypto/tls"
+	"crypto/x509"
+	"encoding/asn1"
+	"encoding/base64"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"io"
@@ -119,7 +123,7 @@ func checkRoots(document any, directory string) error {
 	for name, value := range getFields(document) {
 		switch root := strings.ToLower(name); {
 		case root == "tls":
-			if err := checkCertificates(value, directory); err != nil {
+			if err := checkTLS(value, directory); err != nil {
 				return fmt.Errorf("has an invalid certificate: %.120w", err)
 			}
 		case !slices.Contains(rootNames, root) && !strings.HasPrefix(root, "x-"):
@@ -129,42 +133,92 @@ func checkRoots(document any, directory string) error {
 	return nil
 }
 
-// checkCertificates loads each pair of certFile and keyFile within value, if it can read both. Outside directory, Traefik may be able to read more.
-func checkCertificates(value any, directory string) (err error) {
-	children, _ := value.([]any)
-	pair, fieldCount := map[string][]byte{}, 0
-	for name, field := range getFields(value) {
-		children = append(children, field)
-		text, _ := field.(string)
-		if name = strings.ToLower(name); name != "certfile" && name != "keyfile" || getFields(field) != nil {
-			continue
+// getField ignores the case of name, like Traefik.
+func getField(value any, name string) any {
+	for fieldName, field := range getFields(value) {
+		if strings.EqualFold(fieldName, name) {
+			return field
 		}
-		fieldCount++
-		content, err := loadPEM(text, directory)
-		if err != nil {
+	}
+	return nil
+}
+
+// listElements returns the elements of a list, or else value itself unless it is nil.
+func listElements(value any) []any {
+	elements, isList := value.([]any)
+	if !isList && value != nil {
+		return []any{value}
+	}
+	return elements
+}
+
+// checkTLS checks the certificates of the top-level name tls.
+func checkTLS(section any, directory string) error {
+	certificates := slices.Clone(listElements(getField(section, "certificates")))
+	for _, store := range getFields(getField(section, "stores")) {
+		certificates = append(certificates, listElements(getField(store, "defaultCertificate"))...)
+	}
+	for _, certificate := range certificates {
+		if err := checkCertificate(certificate, directory); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkCertificate parses whichever of certFile and keyFile it can read. Outside directory, Traefik may be able to read more.
+func checkCertificate(certificate any, directory string) error {
+	stores := listElements(getField(certificate, "stores"))
+	if len(stores) > 0 && !slices.ContainsFunc(stores, func(store any) bool { return slices.Contains(strings.Split(fmt.Sprint(store), ","), "default") }) {
+		return fmt.Errorf("stores is %v, and Traefik serves only the store default", stores)
+	}
+	var contents [2][]byte
+	for index, name := range []string{"certFile", "keyFile"} {
+		text, isText := getField(certificate, name).(string)
+		if !isText {
+			return errors.New("expected both certFile and keyFile")
+		}
+		var err error
+		if contents[index], err = loadPEM(text, directory); err != nil {
 			return fmt.Errorf("%s: %w", name, err)
-		} else if content != nil {
-			pair[name] = content
 		}
 	}
-	if fieldCount == 1 {
-		return errors.New("expected both certFile and keyFile")
+	switch certificatePEM, keyPEM := contents[0], contents[1]; {
+	case certificatePEM != nil && keyPEM != nil:
+		_, err := tls.X509KeyPair(certificatePEM, keyPEM)
+		return err
+	case certificatePEM != nil:
+		_, err := x509.ParseCertificate(findPEMBlock(certificatePEM, "CERTIFICATE"))
+		return err
+	case keyPEM != nil && !isDER(findPEMBlock(keyPEM, "PRIVATE KEY")):
+		return errors.New("keyFile has no private key")
 	}
-	if len(pair) == 2 {
-		_, err = tls.X509KeyPair(pair["certfile"], pair["keyfile"])
+	return nil
+}
+
+// findPEMBlock returns the bytes of the first block whose type ends in typeSuffix, or nil.
+func findPEMBlock(content []byte, typeSuffix string) []byte {
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		if strings.HasSuffix(block.Type, typeSuffix) {
+			return block.Bytes
+		}
 	}
-	for index := 0; index < len(children) && err == nil; index++ {
-		err = checkCertificates(children[index], directory)
-	}
-	return err
+	return nil
+}
+
+// isDER reports whether data is one ASN.1 sequence, as every certificate and key is.
+func isDER(data []byte) bool {
+	rest, err := asn1.Unmarshal(data, new([]asn1.RawValue))
+	return err == nil && len(rest) == 0
 }
 
 // loadPEM returns the content that text has or names, or nil for a path outside directory that only Traefik may be able to read.
 func loadPEM(text, directory string) ([]byte, error) {
+	decoded, decodeErr := base64.StdEncoding.DecodeString(text)
 	switch {
 	case strings.Contains(text, "-----BEGIN"):
 		return []byte(text), nil
-	case text == "" || strings.Contains(text, "\n") || strings.HasPrefix(text, base64PEMPrefix):
+	case text == "" || strings.Contains(text, "\n") || strings.HasPrefix(text, base64PEMPrefix) || decodeErr == nil && isDER(decoded):
 		return nil, errors.New("expected PEM text or a path")
 	case !filepath.IsAbs(text): // It depends on Traefik's working directory.
 		return nil, nil
@@ -222,11 +276,7 @@ func checkReferences(id objectID, definitions map[objectID]definition) error {
 	fields := getFields(definitions[id].value)
 	for _, field := range slices.Sorted(maps.Keys(fields)) {
 		kind := map[string]string{"service": "services", "middlewares": "middlewares"}[strings.ToLower(field)]
-		references, isList := fields[field].([]any)
-		if !isList {
-			references = []any{fields[field]}
-		}
-		for _, reference := range references {
+		for _, reference := range listElements(fields[field]) {
 			name, isText := reference.(string)
 			target := objectID{id.root, kind, strings.TrimSuffix(name, "@file")}
 			if _, exists := definitions[target]; kind != "" && isText && !exists && !strings.ContainsAny(target.name, "@,") {

@@ -32,6 +32,12 @@ func TestFileThatTraefikWouldSkipIsNamed(t *testing.T) {
 		{"b.yml", "tls: {certificates: [{certFile: /elsewhere/a.pem, keyFile: ''}]}", "PEM text or a path"},
 		{"b.yml", "tls: {certificates: [{certFile: LS0tLS1CRUdJTiBB, keyFile: LS0tLS1CRUdJTiBC}]}", "PEM text or a path"},
 		{"b.yml", "tls: {certificates: [{certFile: /elsewhere/a.pem, keyFile: /dev/null}]}", "not a regular file"},
+		{"b.yml", "tls: {certificates: [{stores: [default]}]}", "both certFile and keyFile"}, // K1021.
+		{"b.yml", "tls: {certificates: [{certFile: a.pem, keyFile: a.key, stores: [other]}]}", "only the store default"},
+		{"b.toml", "[[tls.certificates]]\ncertFile = 'a.pem'\nkeyFile = 'a.key'\nstores = ['other', 'default']", ""},
+		{"b.toml", "[[tls.Certificates]]\ncertfile = '-----BEGIN A'\nkeyFile = '/elsewhere/a.key'", "malformed certificate"},
+		{"b.yml", "tls: {certificates: [{certFile: /elsewhere/a.pem, keyFile: '-----BEGIN B'}]}", "no private key"},
+		{"b.yml", "tls: {certificates: [{certFile: MAMCAQE=, keyFile: a.key}]}", "PEM text or a path"},
 		{"b.yml", "http: [", `"z/b.yml" is invalid`},
 		{"b.yml", "tcp: {routers: {b: {service: shop}}}", "missing tcp.services.shop"},
 		{"b.yml", "http: {routers: {b: {service: shop, middlewares: [office, home]}}}", "missing http.middlewares.home"},
