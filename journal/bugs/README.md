@@ -594,3 +594,5 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1016](K1016-applies-mix-beside-an-ignored-key.md): concurrent runs of `apply` mix beside an ignored key that changes
 - [K1017](K1017-expiry-beside-an-invalid-key-keeps-the-file.md): beside an invalid key, an expiry is taken for a deletion, and the file becomes permanent
 - [K1018](K1018-restarted-agent-keeps-an-expired-file.md): an agent that restarts while it is cut off keeps the file of an expired key
+- [K1020](K1020-stale-backup-prefers-an-earlier-release.md): `backup --allow-stale` prefers a node of an earlier release that is behind
+- [K1021](K1021-traefik-skips-a-confirmed-certificate.md): certificates that Traefik skips are confirmed
