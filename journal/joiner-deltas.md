@@ -47,6 +47,7 @@ The delays follow the shared disk, and show no gain. The fetching prototype deco
 At 5,000 edits/s on 25 MB/s, where whole values alone would need 29 MB/s, one join took 95 s with a p99 delay of 22 ms. It used 99% of the link.
 
 A joiner relays the batches as it received them. So a complete child receives the joiner's whole values too, and a joining child those of both. Sending the results beside the unchanged batch would avoid that, but needs a second way to decode.
+We took that case for rare, and it is not. At the full size and 14,000 edits/s, each region's only relay lagged, so the joiner became a relay and fed it. The joiner then sent 27-45 MB/s, which fits its mixed batches; the deltas alone are about 10. **That is not fixed.**
 
 ## The copy beside edits
 
