@@ -126,7 +126,10 @@ func (r *Run) readRandomKeys(ctx context.Context, gateway Gateway, rows *timelin
 func measurePhase(ctx context.Context, run *Run) (err error) {
 	path := os.Getenv("LEDGER_FILE")
 	if err = run.Ledger.LoadFile(path); errors.Is(err, os.ErrNotExist) {
-		return errors.Join(run.Import(ctx), run.Ledger.SaveFile(path))
+		if err := run.Import(ctx); err != nil {
+			return err
+		}
+		return run.Ledger.SaveFile(path)
 	} else if err != nil {
 		return err
 	}
