@@ -21,6 +21,31 @@ var historyFileMutations = []mutation{
 		"store/archive.TestRandomCopiesLoseNoChangeThatAVoterHad",
 	},
 	{
+		"history: retire an archive that no other covers",
+		[]edit{{"voter/consensus/retirement.go", "isLeaving(voter) && s.hasUniqueHistory(voter, isLeaving)", "false"}},
+		"voter/consensus.TestRemovalWaitsUntilOneNewVoterHasSpaceForTheHistory",
+	},
+	{
+		"history: compare full archives by their cursors",
+		[]edit{{"model/coverage/coverage.go", " || e.Size >= required.Size", ""}},
+		"store/archive.TestEqualArchivesCoverEachOtherWhileTheyDropFiles",
+	},
+	{
+		"history: require the expired changes of a voter that is down",
+		[]edit{{"model/coverage/coverage.go", " || e.MaxAge >= required.MaxAge", ""}},
+		"store/archive.TestArchiveCoversTheLastReportOfAnEqualOneWhoseChangesHaveExpired",
+	},
+	{
+		"history: forget at a restart that the disk is new",
+		[]edit{{archiveLoadFile, "a.isNew = a.savedMarker.isNew", ""}},
+		"store/archive.TestNewDiskThatIsTooSmallKeepsTheCopyPending",
+	},
+	{
+		"history: remark on every file that does not fit",
+		[]edit{{"store/archive/stats.go", "HasUnfitOffer: current.isDiskTooSmall()", "HasUnfitOffer: current.hasUnfitOffer"}},
+		"store/archive.TestEqualArchivesCoverEachOtherWhileTheyDropFiles",
+	},
+	{
 		"history: take an empty listing for an empty archive",
 		[]edit{{"store/archive/completeness.go", "listing.Pending.LastCursor == 0 || ", ""}},
 		"store/archive.TestRandomCopiesLoseNoChangeThatAVoterHad",
