@@ -288,6 +288,27 @@ The common delay is the one that the nodes with a third of the forwarded bytes s
 | One feed has half its bandwidth for 2 s | 1,561 | 0 |
 | A relay or a follower pauses for 500 ms, or the writer for 300 ms | 0 | 0 |
 
+### On real processes
+Three voters and a relay shared four cores. The relay took 450 writes/s of 15 KiB, and two voters 350. Each row is one run, and gives the relay's writes.
+
+| Case | Build | Saved | Refused | Unknown |
+|---|---|---|---|---|
+| Its link carries 40% of the journal for 16 s | bde1430 | 13,421 | 7,537 | 545 |
+| | With receipts | 21,507 | 0 | 0 |
+| It, the writer and a follower pause for 300 ms in turn, and then the writer is killed | With receipts | 15,961 | 138, which the old writer had received | 0 |
+| It is cut off for 60 s; counted from about 2 s after the heal | With receipts | 10,309 | 551, in the first 4 s | 0 |
+
+The voters' clients had no refusal, except 64 in the failover. At twice those rates the cores were saturated during the catch-up, and the voters' clients had 1,300 to 2,600 refusals, against 790 with bde1430. The relay then saved 28,000 to 46,000 writes instead of 8,700, so the cluster did more work.
+
+These runs showed two faults that the simulation had not. A window that filled while its node had over two thirds of the writes stayed full for the whole lag, so the writer now sends withheld receipts later.
+And after a heal the stream to the writer opened 0.6 s before the feed, so the node dropped its first receipts and waited 10 s for a resend. It now holds them.
+
+### What remains
+- **A healed region's writes are durable at once, but answered only when its node has caught up to them.** That took 10 to 14 s after the cut, so T24's 5 s are missed for answers. An earlier answer would break read-your-writes.
+- Beyond 15 s those writes are `unknown`, and the Go client's repeats add to the load.
+- A node that is behind in a failover keeps sending to the old writer until it reaches the new epoch.
+- A writer that pauses for 500 ms loses its epoch in simulation, and the writes in flight are refused.
+
 ## The rules in full
 
 This is the behavior when format version 4 was introduced. The manual has what users rely on.

@@ -11,26 +11,45 @@ import (
 const valueRetention = 500 * time.Millisecond
 
 // ObserveReceipt takes the requests of receipt out of their windows, whose latency then excludes this node's own lag (K869).
-// Their results still come from the journal. A node that has applied no batch for SendTimeout could not answer further writes, and ignores receipt.
+// Their results still come from the journal.
 func (s *Session) ObserveReceipt(receipt *peerpb.ForwardReceipt, now time.Duration) {
-	if receipt.Session != s.id || receipt.Epoch != s.applied.Epoch || now-s.path.batchTime >= SendTimeout {
+	if receipt.Session != s.id || receipt.Epoch != s.applied.Epoch {
 		return
 	}
 	for _, sequence := range receipt.Sequences {
-		pending := s.findRequest(sequence)
-		if pending == nil || !pending.isInFlight || pending.mayBeDeferred {
-			continue
+		if pending := s.findRequest(sequence); pending != nil {
+			s.applyReceipt(pending, now)
 		}
-		window := &s.windows[pending.class]
-		window.recordResult(pending, &s.path, now)
-		window.setInFlight(pending, false)
-		s.addPendingSize(pending, -pending.size)
-		pending.hasReceipt = true
 	}
 }
 
+// applyReceipt holds the receipt back while the node lacks a feed. It could answer no further writes, so its windows must fill.
+func (s *Session) applyReceipt(pending *pendingRequest, now time.Duration) {
+	pending.hasHeldReceipt = s.lacksFeed(now)
+	if pending.hasHeldReceipt || !pending.isInFlight || pending.mayBeDeferred {
+		return
+	}
+	window := &s.windows[pending.class]
+	window.recordResult(pending, &s.path, now)
+	window.setInFlight(pending, false)
+	s.addPendingSize(pending, -pending.size)
+	pending.hasReceipt = true
+}
+
+// applyHeldReceipts follows the first batch after lacksFeed. After a partition, the stream to the writer can open before the feed does.
+func (s *Session) applyHeldReceipts(now time.Duration) {
+	s.visitRequests(func(pending *pendingRequest) {
+		if pending.hasHeldReceipt {
+			s.applyReceipt(pending, now)
+		}
+	})
+}
+
+func (s *Session) lacksFeed(now time.Duration) bool { return now-s.path.batchTime >= SendTimeout }
+
 // discardReceipt lets a request be sent again, after an epoch has ended without it.
 func (s *Session) discardReceipt(pending *pendingRequest) {
+	pending.hasHeldReceipt = false
 	if pending.hasReceipt {
 		pending.hasReceipt = false
 		s.addPendingSize(pending, pending.size)

@@ -48,10 +48,13 @@ func TestWriteWithAReceiptIsResentIfItsEpochEndsWithoutIt(t *testing.T) {
 	require.Empty(t, session.pendingSizes)
 }
 
-func TestNodeWithoutAFeedIgnoresReceipts(t *testing.T) {
-	session, message := newTestCluster(t).startSession(1, Request{Transaction: put})
+func TestNodeWithoutAFeedHoldsReceiptsUntilItsNextBatch(t *testing.T) {
+	cluster := newTestCluster(t)
+	session, message := cluster.startSession(1, Request{Transaction: put})
 	session.ObserveReceipt(newReceipt(message), SendTimeout)
 	require.Positive(t, session.windows[liveClass].inFlightSize)
+	session.ObserveBatch(cluster.writer.Seal(nil), SendTimeout)
+	require.Zero(t, session.windows[liveClass].inFlightSize)
 }
 
 // K1001. A write without its values must never reach a writer.

@@ -90,8 +90,8 @@ type pendingRequest struct {
 	mayBeDeferred bool
 	// hasReceipt is true once the writer has reported that the request has left the path. It then counts toward no window, and is not resent in that epoch.
 	hasReceipt bool
-	// lacksValues is true after releaseValues.
-	lacksValues bool
+	// hasHeldReceipt is as in applyReceipt, and lacksValues is true after releaseValues.
+	hasHeldReceipt, lacksValues bool
 	// isSent is true if a copy was sent in the epoch of Session.applied, and so may be ordered.
 	isSent bool
 	// isAnswered is true for the close of a request whose caller has its result.
@@ -293,9 +293,13 @@ func (s *Session) ObserveBatch(saved batch.Batch, now time.Duration) {
 		s.endEpoch(cause)
 		s.path = newPathState() // The writer may be in another region.
 	}
+	lackedFeed := s.lacksFeed(now)
 	if s.path.observeBatch(saved, now) {
 		s.windows[liveClass].startProbe()
 		s.windows[bulkClass].startProbe()
+	}
+	if lackedFeed {
+		s.applyHeldReceipts(now)
 	}
 	s.applied = saved.GetPosition()
 	for entry := range saved.GetEntries() {
@@ -400,7 +404,7 @@ func (s *Session) Tick(now time.Duration) {
 // lacksConnection reports whether the queue of class has not moved for SendTimeout. A node that is
 // behind still applies batches, and its window stays full until it reaches their results.
 func (s *Session) lacksConnection(class writeClass, now time.Duration) bool {
-	isBehind := s.windows[class].isFull(now) && now-s.path.batchTime < SendTimeout
+	isBehind := s.windows[class].isFull(now) && !s.lacksFeed(now)
 	return now-s.sendTimes[class] >= SendTimeout && !isBehind
 }
 
