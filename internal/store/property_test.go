@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -159,14 +160,14 @@ func TestJoinerMatchesModel(t *testing.T) {
 // failOperations lets skippedCount disk operations succeed and fails the next
 // failedCount. The result reports whether any has failed.
 func failOperations(disk *faultfs.Memory, skippedCount, failedCount int) (hasFailed func() bool) {
-	count := 0
+	var operationCount atomic.Int64 // A backlog is flushed on several goroutines.
 	disk.SetHook(func(faultfs.Operation, string) error {
-		if count++; count > skippedCount && count-skippedCount <= failedCount {
+		if count := int(operationCount.Add(1)); count > skippedCount && count-skippedCount <= failedCount {
 			return syscall.EIO
 		}
 		return nil
 	})
-	return func() bool { return count > skippedCount }
+	return func() bool { return int(operationCount.Load()) > skippedCount }
 }
 
 // TestPowerLossAtEveryDiskOperation repeats one workload, which flushes, compacts,
