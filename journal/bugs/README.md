@@ -584,6 +584,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K998](K998-step-beside-pauses-is-refused.md): a step to the peak is refused if a node pauses meanwhile
 - [K999](K999-slow-relay-prolongs-an-overload.md): one slow relay paces every region's ordinary writes
 - [K1000](K1000-returning-region-limits-all-writes.md): a region that catches up after an outage limits all writes
+- [K1001](K1001-lagging-node-runs-out-of-write-memory.md): a node that is a few seconds behind refuses writes for lack of memory
+- [K1002](K1002-old-bases-end-every-stream.md): the deltas of a node that is far behind keep ending its stream to the writer
 - [K1003](K1003-smaller-disks-lose-history.md): replacing each disk with a slightly smaller one loses the oldest history
 - [K1004](K1004-unreachable-holder-is-removed.md): the only voter with the oldest history is removed while the others cannot reach it
 - [K1005](K1005-remark-about-space-never-ends.md): the check before a disk's replacement never passes while equal disks limit the archives
