@@ -6,10 +6,12 @@
 
 **Cause.** The relay keeps the voter that sends its backlog, and compared it with others only if the backlog had not shrunk at all in 15 s.
 
-**Fix.** It also compares its feeds at once when the rate of the backlog falls below a third of its peak, unless its own store is the cause. The periodic comparison is skipped only if the backlog has shrunk by half of the batches that were saved meanwhile.
+**Fix.** It also compares its feeds at once when the rate of the backlog stays below a third of its peak for two intervals of 2 s, unless its own store is the cause. The periodic comparison is skipped only if the backlog has shrunk by half of the batches that were saved meanwhile.
 With those two rules, one run of six still took 81 s. A comparison therefore also continues, for up to 3 s more, while the primary feed trails another.
 
-**Result.** Current after 18 to 21 s in eight of eight runs at 6 Mbit/s.
+With one interval in place of two, the case of K868 failed: a healthy voter was dropped, presumably because a pause of 1.5 s began a comparison. It now passes five runs of five.
+
+**Result.** Current after 21 s in both runs at 6 Mbit/s. With one interval, eight runs took 18 to 21 s.
 
 **Cost.** A relay whose link carries less than 1.5 times the journal receives duplicates for a sixth of the time. A path that is slow from the start of a backlog, but above that, is not left.
 

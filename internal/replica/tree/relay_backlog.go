@@ -36,16 +36,19 @@ type slowdownDetector struct {
 	startedAt  time.Duration
 	startBytes uint64
 	peakRate   float64
+	// wasSlow describes the previous interval. A short pause of the voter slows only one.
+	wasSlow bool
 }
 
 // detectSlowdown reports each fall of the rate once, unless the store is the cause.
 func (d *slowdownDetector) detectSlowdown(local *LocalState) (hasSlowed bool) {
 	if elapsed := local.Now - d.startedAt; elapsed >= slowdownInterval {
 		rate := float64(local.AppliedBytes-d.startBytes) / elapsed.Seconds()
-		if hasSlowed = rate*slowdownFactor < d.peakRate && !local.IsBusy; hasSlowed {
+		isSlow := rate*slowdownFactor < d.peakRate && !local.IsBusy
+		if hasSlowed = isSlow && d.wasSlow; hasSlowed {
 			d.peakRate = 0
 		}
-		*d = slowdownDetector{startedAt: local.Now, startBytes: local.AppliedBytes, peakRate: max(d.peakRate, rate)}
+		*d = slowdownDetector{startedAt: local.Now, startBytes: local.AppliedBytes, peakRate: max(d.peakRate, rate), wasSlow: isSlow}
 	}
 	return hasSlowed
 }

@@ -89,7 +89,8 @@ func TestRelayComparesItsFeedsOnceAfterItsPathHasSlowed(t *testing.T) {
 			return count
 		}
 		require.Zero(t, countComparisons(500_000, 5*time.Second))
-		require.Equal(t, !isBusy, countComparisons(50_000, 2*slowdownInterval) == 1)
+		require.Zero(t, countComparisons(0, slowdownInterval)+countComparisons(500_000, 2*slowdownInterval), "the voter has paused")
+		require.Equal(t, !isBusy, countComparisons(50_000, 3*slowdownInterval) == 1)
 		require.Zero(t, countComparisons(50_000, 2*comparisonInterval))
 	}
 }
