@@ -8,6 +8,9 @@ require (
 	github.com/puzpuzpuz/xsync/v4 v4.6.0
 )
 
-require golang.org/x/sys v0.51.0 // indirect
+require (
+	golang.org/x/sync v0.25.0 // indirect
+	golang.org/x/sys v0.51.0 // indirect
+)
 
 replace github.com/dosmark/tidemark => ../..
