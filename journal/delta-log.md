@@ -53,7 +53,10 @@ That is the speed which T24 needs, and above it the replay is worth what it spar
 - **Files are disposable.** They are never synced, and keep the suffix `.tmp`, so every release removes them at its start, and a downgrade leaves no text behind. Each batch has a checksum in memory. After a failed read or write, the log drops that file and all earlier ones.
 - **Batches without deltas** are logged only to avoid gaps, and may cost half of what deltas have saved. An import or a workload of small values thus writes nothing twice. A gap ends the log at the trim point, and a subscriber with a gap in its backlog pins the history as before.
 - **Erasure.** The log outlives the trim point only where the limits of size have moved that. A purge, a `Compact` and the retention's duration apply to both. A file goes at most 30 s after its first batch.
-- **A short disk** shrinks the trimmed part, by four bytes for each byte that the reserve lacks.
+- **Whole values** also come with batches that have deltas. A batch that packs to more than half of its size follows the previous rule. Without credit it stays among 32 MiB in memory, for current subscribers. We first skipped whole files, which also lost the edits before such batches.
+- **A short disk** deletes the oldest files, retained or not, until 32 segments are spare: four archive files, or the store's whole backlog. The check precedes each file, each flush of the store and each step of a task.
+  The first rule shrank only the trimmed part, and only once the reserve was used, which was too late ([K1023 and K1025](bugs/K1023-K1025-delta-files-fill-the-disk.md)).
+  A limit of half of the spare space would leave a voter with 25 GB too few deltas, by our computation. The limit on garbage does not count the files as spare, so they displace garbage down to a fifth of the data.
 - **The archive** reads the same log, so one that lags now stores deltas too.
 
 ## Does the subscriber have every base?

@@ -9,8 +9,6 @@ import (
 const (
 	// maxTrimmedDeltaAge bounds how long the delta log keeps text that the store has trimmed.
 	maxTrimmedDeltaAge = 3 * time.Minute
-	// The trimmed batches of the delta log give up deficitFactor bytes for each byte that the disk lacks of its reserve.
-	deficitFactor = 4
 )
 
 // GetPackedDeltas returns the batch at batchIndex as this node received or sent it, if it had deltas and the node has not
@@ -31,7 +29,9 @@ func (r *journalReader) CountPackedBatches(head *Head) uint64 {
 
 func (s *state) resetDeltaLog() {
 	if s.deltaLog == nil {
-		s.deltaLog = deltalog.New(deltalog.Options{Directory: s.directory, Logger: s.options.Logger, FileSize: s.options.SegmentSize})
+		s.deltaLog = deltalog.New(deltalog.Options{
+			Directory: s.directory, Logger: s.options.Logger, FileSize: s.options.SegmentSize, GetSpareDiskSize: s.options.GetSpareDiskSize,
+		})
 	}
 	s.deltaLog.RemoveAll()
 }
@@ -43,9 +43,6 @@ func (t *trimmer) maintainDeltaLog(now time.Duration) {
 	trimIndex, purgeEnd, compactCursor, uptime := t.GetHead().TrimIndex, t.journal.getPurgeEnd(), newest.compactCursor, newest.cluster.Uptime
 	readLock.Unlock()
 	maxSize, maxAge := t.options.Retention.MaxBytes, min(t.options.Retention.MaxAge, maxTrimmedDeltaAge)
-	if t.options.GetSpareDiskSize != nil && t.deltaLog.GetDiskSize() > 0 {
-		maxSize += deficitFactor * min(t.options.GetSpareDiskSize(), 0)
-	}
 	t.deltaLog.TrimEntries(trimIndex, maxSize, func(entry *deltalog.Entry) bool {
 		return entry.PreviousCursor < purgeEnd || entry.Cursor < compactCursor || max(now-entry.AppliedAt, uptime-entry.Uptime) > maxAge
 	})

@@ -35,7 +35,7 @@ type deltaLogFixture struct {
 }
 
 func newDeltaLogFixture(t *testing.T) *deltaLogFixture {
-	f := &deltaLogFixture{t: t, disk: faultfs.NewMemory(1), clock: new(clock.Manual), journal: batchtest.NewJournal(), model: newModel(1)}
+	f := &deltaLogFixture{t: t, disk: faultfs.NewMemory(1), clock: new(clock.Manual), journal: batchtest.NewJournal(), model: newModel(1), spareSize: 1 << 40}
 	f.options = store.Options{
 		FS: f.disk, Directory: "store", Clock: f.clock, SegmentSize: deltaLogSegmentSize,
 		Retention: store.Retention{MaxBytes: deltaLogMaxBytes}, GetSpareDiskSize: func() int64 { return f.spareSize },
@@ -112,15 +112,65 @@ func TestDeltaLogStaysWithinItsLimits(t *testing.T) {
 	require.Nil(t, f.source.GetPackedDeltas(2))
 	require.LessOrEqual(t, len(f.listDeltaFiles()), deltaLogMaxBytes/deltaLogSegmentSize)
 
-	f.spareSize = -deltaLogMaxBytes
-	f.advanceTime(time.Second)
-	require.Zero(t, f.countPackedBatches(), "the disk is short of space")
-	require.NotNil(t, f.source.GetPackedDeltas(f.source.GetHead().Index-1))
-
 	require.NotEmpty(t, f.listDeltaFiles())
 	_, err := store.Open(f.options)
 	require.NoError(t, err)
 	require.Empty(t, f.listDeltaFiles(), "a restart removes the files")
+}
+
+func TestDeltaFilesLeaveAShortDisk(t *testing.T) {
+	for _, failsWrites := range []bool{false, true} {
+		f := newDeltaLogFixture(t)
+		f.applyEdits(600)
+		require.NotEmpty(t, f.listDeltaFiles())
+		f.spareSize = -deltaLogMaxBytes
+		for range 10 {
+			f.applyEdit(f.model.drawBytes(400))
+		}
+		f.disk.SetHook(func(operation faultfs.Operation, _ string) error {
+			if failsWrites && operation == faultfs.OperationWrite {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		_, err := f.source.Maintain()
+		require.Equal(t, failsWrites, err != nil)
+		require.Empty(t, f.listDeltaFiles(), "the files of retained batches are removed too")
+		require.Zero(t, f.countPackedBatches())
+		require.NotNil(t, f.source.GetPackedDeltas(f.source.GetHead().Index), "a current subscriber still gets deltas")
+	}
+}
+
+func TestDeltaFilesLeaveAMarginOfSpareSpace(t *testing.T) {
+	const marginFileCount, allowedFileCount = 32, 10
+	f := newDeltaLogFixture(t)
+	f.disk = faultfs.NewMemory(1)
+	f.options.FS = f.disk
+	f.options.GetSpareDiskSize = func() int64 {
+		names, _ := f.disk.ListDirectory("store") // The directory is missing before Open.
+		names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "deltas-") })
+		return int64(marginFileCount+allowedFileCount-len(names)) * deltaLogSegmentSize
+	}
+	var err error
+	f.source, err = store.Open(f.options)
+	require.NoError(t, err)
+	require.NoError(t, f.source.Apply(f.first))
+	for range 1000 {
+		f.applyEdit(f.model.drawBytes(400))
+		require.LessOrEqual(t, len(f.listDeltaFiles()), allowedFileCount)
+	}
+	require.GreaterOrEqual(t, len(f.listDeltaFiles()), allowedFileCount-2, "only the oldest files are removed")
+}
+
+func TestBatchesOfMostlyWholeValuesStayOutOfDeltaFiles(t *testing.T) {
+	f := newDeltaLogFixture(t)
+	for range 30 {
+		base := f.journal.Records["key"]
+		edit := batchtest.Write{Key: "key", Value: slices.Concat(f.model.drawBytes(400), base.Value[400:]), Base: base}
+		require.NoError(t, f.source.Apply(f.journal.BuildBatch(edit, batchtest.Write{Key: "other", Value: f.model.drawBytes(16 << 10)})))
+		require.NotNil(t, f.source.GetPackedDeltas(f.source.GetHead().Index), "a current subscriber still gets deltas")
+	}
+	require.Empty(t, f.listDeltaFiles())
 }
 
 func TestDeltaLogTakesFewBatchesWithoutDeltas(t *testing.T) {

@@ -60,6 +60,7 @@ func (m *maintainer) Maintain() (more bool, err error) {
 	if m.closed.Load() {
 		return false, ErrClosed
 	}
+	m.deltaLog.LimitDiskSize() // It precedes every step that a full disk can fail.
 	m.measureJournalRate()
 	verifyErr := m.verifySuspectFiles()
 	// A checkpoint reads the state at the trim point, so that must not move.
@@ -160,6 +161,7 @@ func (m *maintainer) flushLog() error {
 	if m.closed.Load() {
 		return nil
 	}
+	m.deltaLog.LimitDiskSize()
 	defer m.deltaLog.FlushExcess() // Apply would otherwise have to, during a checkpoint.
 	return m.buffers.flushSealedLog()
 }
@@ -171,6 +173,7 @@ func (m *maintainer) reportFailure(err error) {
 
 // advanceTask runs one step of the current task or of a new one, if one is due.
 func (m *maintainer) advanceTask() (hasRun bool, err error) {
+	m.deltaLog.LimitDiskSize()
 	if m.task == nil {
 		if m.task, err = m.planner.planTask(); m.task == nil {
 			return false, err

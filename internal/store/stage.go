@@ -67,7 +67,7 @@ func (s *Store) setStagedIndex(staged *index.Index, cursor uint64) {
 
 // HasSpaceForCopy reports whether the disk can take the missing values of the CopyTarget without freeing anything.
 func (s *Store) HasSpaceForCopy() bool {
-	return s.getSpareDiskSize() >= s.GetHead().CopyTarget.MissingBytes
+	return s.getSpareDiskSize()+s.deltaLog.GetDiskSize() >= s.GetHead().CopyTarget.MissingBytes
 }
 
 // findStoredValue looks in the staged index too, so that the nodes of a region can share what they are staging. It needs the mutex.

@@ -11,6 +11,6 @@ A joiner tells its source which versions it lacks, and receives only the edits o
 
 **Result.** The same replica is current 45 s after the partition, on a link that carries 1.9 times the deltas.
 
-**Cost.** Under edits, every node writes an eighth more, and needs up to the retention's `bytes` of further disk space. Trimmed text can stay in those files for 4 minutes, unless it is purged or compacted. A source that has restarted has only whole values for its earlier batches.
+**Cost.** Under edits, every node writes an eighth more, and uses up to the retention's `bytes` of its free disk space. Trimmed text can stay in those files for 4 minutes, unless it is purged or compacted. A source that has restarted has only whole values for its earlier batches.
 
 **Tests.** `subscription.TestEditCostsALaggingSubscriberNoMoreThanACurrentOne`, `subscription.TestJoinerReceivesWholeOnlyTheValuesThatItLacks`, and those of `store/delta_log_test.go` and `replica/replay_test.go`.

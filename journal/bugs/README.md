@@ -599,3 +599,4 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1020](K1020-stale-backup-prefers-an-earlier-release.md): `backup --allow-stale` prefers a node of an earlier release that is behind
 - [K1021](K1021-traefik-skips-a-confirmed-certificate.md): certificates that Traefik skips are confirmed
 - [K1019](K1019-relay-stays-on-a-slow-voter.md): a relay with a backlog stays on a voter whose path has become slow
+- [K1023, K1025](K1023-K1025-delta-files-fill-the-disk.md): delta files fill a disk for good, and voters erase their history to make room for them

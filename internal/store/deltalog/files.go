@@ -15,6 +15,9 @@ const (
 	maxMemoryFileCount    = 6
 )
 
+// diskMarginFileCount is the spare disk space that the files leave, in the same unit. It covers what others write between two calls of LimitDiskSize.
+const diskMarginFileCount = 32
+
 // maxErasureDelay is how long a file may hold a removed entry. It lets subscribers read the rest of that file.
 const maxErasureDelay = 30 * time.Second
 
@@ -44,12 +47,16 @@ func (l *Log) getUnflushedSize() int64 {
 	return l.unflushedSize
 }
 
-// flushFile frees the memory of one file's entries. If the write fails, it removes them and all earlier ones, which also frees a full disk.
+// flushFile frees the memory of one file's entries. If the disk has no room, or the write fails, it removes them and all earlier ones.
 func (l *Log) flushFile() {
 	l.flushMutex.Lock()
 	defer l.flushMutex.Unlock()
 	target, parts, endSequence := l.prepareFile()
 	if len(parts) == 0 {
+		return
+	}
+	if !l.freeDiskSpace(l.measureDiskDeficit(target.endOffset - target.offset)) {
+		l.removeEntriesBefore(target.endOffset)
 		return
 	}
 	if err := target.WriteParts(parts); err != nil {
@@ -60,6 +67,35 @@ func (l *Log) flushFile() {
 	defer l.mutex.Unlock()
 	l.files = append(l.files, target)
 	l.releaseUnflushed(endSequence)
+}
+
+// LimitDiskSize deletes the oldest files, whatever they hold, until the disk has its margin of spare space.
+func (l *Log) LimitDiskSize() {
+	if l.GetDiskSize() > 0 && l.measureDiskDeficit(0) > 0 {
+		l.flushMutex.Lock()
+		defer l.flushMutex.Unlock()
+		l.freeDiskSpace(l.measureDiskDeficit(0))
+	}
+}
+
+// measureDiskDeficit returns the bytes that the margin would lack after a write of writeSize bytes. It is not positive if there is room.
+func (l *Log) measureDiskDeficit(writeSize int64) int64 {
+	if l.options.GetSpareDiskSize == nil {
+		return 0
+	}
+	return writeSize + diskMarginFileCount*l.options.FileSize - l.options.GetSpareDiskSize()
+}
+
+// freeDiskSpace deletes the oldest files, and reports whether they had at least size bytes. It needs flushMutex, which keeps l.files unchanged.
+func (l *Log) freeDiskSpace(size int64) bool {
+	for size > 0 && len(l.files) > 0 {
+		oldest := l.files[0]
+		if !l.removeOldestFile(oldest) {
+			return false
+		}
+		size -= oldest.endOffset - oldest.offset
+	}
+	return size <= 0
 }
 
 // prepareFile selects the oldest entries in memory. It selects none if a concurrent flush has left no excess.
@@ -92,14 +128,22 @@ func (l *Log) RemoveFiles(now time.Duration) {
 	l.flushMutex.Lock()
 	defer l.flushMutex.Unlock()
 	for oldest, isDue := l.findDueFile(now); isDue; oldest, isDue = l.findDueFile(now) {
-		l.removeEntriesBefore(oldest.endOffset)
-		if oldest.Remove() != nil {
-			return // The store's own writes report a failed disk.
+		if !l.removeOldestFile(oldest) {
+			return
 		}
-		l.mutex.Lock()
-		l.files = l.files[1:]
-		l.mutex.Unlock()
 	}
+}
+
+// removeOldestFile removes the entries of oldest, and reports whether it could delete the file. It needs flushMutex.
+func (l *Log) removeOldestFile(oldest file) bool {
+	l.removeEntriesBefore(oldest.endOffset)
+	if oldest.Remove() != nil {
+		return false // The store's own writes report a failed disk.
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.files = l.files[1:]
+	return true
 }
 
 func (l *Log) findDueFile(now time.Duration) (_ file, isDue bool) {

@@ -5,6 +5,7 @@ package deltalog
 
 import (
 	"log/slog"
+	"math"
 	"sort"
 	"sync"
 	"time"
@@ -22,10 +23,15 @@ type Options struct {
 	Logger    *slog.Logger
 	// FileSize is the size in bytes of each file, and the unit of the limits on memory.
 	FileSize int64
+	// GetSpareDiskSize returns the free bytes that nothing else has reserved. It can be negative. If it is nil, there is no limit.
+	GetSpareDiskSize func() int64
 }
 
 // maxCreditFileCount bounds Log.credit, in units of Options.FileSize. It covers a batch.DeltaBackoff at the peak load.
 const maxCreditFileCount = 32
+
+// minSavingFactor is how many times smaller than a batch its packed form must be to need no Log.credit.
+const minSavingFactor = 2
 
 // Entry describes one batch of the log.
 type Entry struct {
@@ -57,9 +63,11 @@ type Log struct {
 	unflushedSize int64
 	// files has the data of the others. Its first elements may hold removed entries.
 	files []file
-	// credit is the size of the batches without deltas that the log may still take. They only keep it
+	// credit is the size of the batches of mostly whole values that the log may still take. They only keep it
 	// free of gaps, so they may cost half of what deltas have saved, and nothing under other workloads.
 	credit int64
+	// mixed has the batches with deltas that found no credit. They are not entries.
+	mixed mixedBatches
 	// blocks is a ring of the latest reads, and nextBlock the index that the next one replaces.
 	blocks    [8]block
 	nextBlock int
@@ -68,7 +76,7 @@ type Log struct {
 // New returns an empty log. It does not touch the disk.
 func New(options Options) *Log { return &Log{options: options} }
 
-// AppendBatch adds b, which must have a higher index than any entry, unless it has no deltas and is not worth keeping.
+// AppendBatch adds b, which must have a higher index than any entry, unless it has mostly whole values and finds no credit.
 func (l *Log) AppendBatch(b batch.Batch, now time.Duration) {
 	data := b.GetBytes()
 	if b.HasDeltas() {
@@ -76,10 +84,13 @@ func (l *Log) AppendBatch(b batch.Batch, now time.Duration) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if b.HasDeltas() {
-		l.credit = min(l.credit+int64(max(b.GetSize()-len(data), 0)/2), maxCreditFileCount*l.options.FileSize)
+	if b.HasDeltas() && minSavingFactor*len(data) <= b.GetSize() {
+		l.credit = min(l.credit+int64((b.GetSize()-len(data))/2), maxCreditFileCount*l.options.FileSize)
 	} else if l.credit -= int64(len(data)); l.credit < 0 {
 		l.credit = 0
+		if b.HasDeltas() {
+			l.mixed.appendBatch(b.GetIndex(), data, targetMemoryFileCount*l.options.FileSize)
+		}
 		return
 	}
 	l.entries.Append(Entry{
@@ -139,13 +150,23 @@ func (l *Log) getStartOffset() int64 {
 // TrimEntries removes the oldest entries through trimIndex, for as long as isExpired
 // selects them, a gap separates them from trimIndex, or the log exceeds maxSize bytes.
 func (l *Log) TrimEntries(trimIndex uint64, maxSize int64, isExpired func(*Entry) bool) {
+	l.removeMixedBatches(trimIndex)
 	l.removeEntries(func(first *Entry) bool {
 		return first.Index <= trimIndex && (l.endOffset-first.offset > maxSize || isExpired(first) || !l.reachesIndex(l.entries.GetStart(), trimIndex))
 	})
 }
 
 // RemoveAll empties the log. It does not touch the disk: RemoveFiles does.
-func (l *Log) RemoveAll() { l.removeEntries(func(*Entry) bool { return true }) }
+func (l *Log) RemoveAll() {
+	l.removeMixedBatches(math.MaxUint64)
+	l.removeEntries(func(*Entry) bool { return true })
+}
+
+func (l *Log) removeMixedBatches(lastIndex uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.mixed.removeThrough(lastIndex)
+}
 
 // removeEntriesBefore removes the entries that start before offset.
 func (l *Log) removeEntriesBefore(offset int64) {

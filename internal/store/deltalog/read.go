@@ -67,6 +67,9 @@ func (l *Log) locateBatch(index uint64, needsDeltas bool) location {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	sequence, isFound := l.findEntry(index)
+	if !isFound && needsDeltas {
+		return location{data: l.mixed.findData(index)}
+	}
 	if !isFound || needsDeltas && !l.entries.Get(sequence).hasDeltas {
 		return location{}
 	}
