@@ -3277,6 +3277,7 @@ type PrefixState struct {
 	KeyCount uint64 `protobuf:"varint,3,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
 	// Keys under prefix at cursor that may change, in key order. Each counts as one more condition.
 	// A node of an earlier release ignores this field, so the condition then covers them too.
+	// If a retry reaches a node of the other release, WRITE_CODE_REQUEST_ID_REUSED leaves the first attempt's outcome unknown.
 	ExcludedKeys  []*ExcludedKey `protobuf:"bytes,4,rep,name=excluded_keys,json=excludedKeys,proto3" json:"excluded_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

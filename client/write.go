@@ -21,7 +21,8 @@ type Transaction struct {
 	IsPush bool
 	// Unchanged, if not nil, is a further condition.
 	Unchanged *PrefixState
-	// ExcludedKeys, in key order, may change although Unchanged covers them. A node of an earlier release excludes none.
+	// ExcludedKeys, in key order, may change although Unchanged covers them. A node of an earlier release excludes none,
+	// so the outcome is unknown if the attempts of one write reach nodes of both releases.
 	ExcludedKeys []ExcludedKey
 	// RequestID identifies the write across attempts and processes: a repeated
 	// write returns the first outcome. By default the Client generates one.

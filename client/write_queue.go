@@ -248,6 +248,10 @@ func (q *writeQueue) recordResult(sequence uint64, result *api.WriteResponse, no
 	if !write.request.Options.FirstAttempt && result.Code == api.WriteCode_WRITE_CODE_INVALID && unknownTypePattern.MatchString(result.Reason) {
 		result.Outcome = api.Outcome_OUTCOME_UNKNOWN // A node of a later release may have accepted an earlier attempt.
 	}
+	if !write.request.Options.FirstAttempt && result.Code == api.WriteCode_WRITE_CODE_REQUEST_ID_REUSED && hasExcludedKeys(write.request) {
+		result.Outcome = api.Outcome_OUTCOME_UNKNOWN // A node of an earlier release ignores them, so it submits another transaction.
+		result.Reason = "a node of another release may have received an earlier attempt: " + result.Reason
+	}
 	if write.request.Options.FirstAttempt && result.GetAttemptRefused() {
 		result.Outcome = api.Outcome_OUTCOME_REFUSED // Nobody else learns the generated ID, so no attempt can follow.
 	}
@@ -264,11 +268,15 @@ func (q *writeQueue) recordResult(sequence uint64, result *api.WriteResponse, no
 	return nil
 }
 
+func hasExcludedKeys(request *api.TransactRequest) bool {
+	return slices.ContainsFunc(request.Conditions, func(condition *api.Condition) bool { return len(condition.Unchanged.GetExcludedKeys()) > 0 })
+}
+
 // isFinal reports whether another attempt would end as result did.
 func isFinal(result *api.WriteResponse) bool {
 	switch result.Code {
 	case api.WriteCode_WRITE_CODE_INVALID, api.WriteCode_WRITE_CODE_PERMISSION_DENIED,
-		api.WriteCode_WRITE_CODE_REQUEST_ID_EXPIRED, api.WriteCode_WRITE_CODE_CLUSTER_CHANGED:
+		api.WriteCode_WRITE_CODE_REQUEST_ID_EXPIRED, api.WriteCode_WRITE_CODE_REQUEST_ID_REUSED, api.WriteCode_WRITE_CODE_CLUSTER_CHANGED:
 		return true
 	}
 	return result.Outcome != api.Outcome_OUTCOME_UNKNOWN

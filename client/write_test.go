@@ -116,6 +116,29 @@ func TestNodeThatLacksAnOperationTypeRefusesOnlyAFirstAttempt(t *testing.T) {
 	require.ErrorIs(t, <-startPut(newContext(t, testTimeout), connectClient(t, oldNode)), client.ErrRefused)
 }
 
+// K1063.
+func TestRetryWithExcludedKeysOnAnotherReleaseIsUnknown(t *testing.T) {
+	t.Parallel()
+	cluster := newFakeCluster("a")
+	newNode := cluster.startNode(t, fakeFaults{dropResults: true})
+	oldNode := cluster.startNode(t, fakeFaults{result: &api.WriteResponse{Outcome: api.Outcome_OUTCOME_REFUSED, Code: api.WriteCode_WRITE_CODE_REQUEST_ID_REUSED}})
+	transaction := client.Transaction{
+		Unchanged:    &client.PrefixState{Prefix: "p/", Cursor: 1, KeyCount: 1},
+		ExcludedKeys: []client.ExcludedKey{{Key: "p/.heartbeat"}},
+		Operations:   []client.Operation{client.NewPut("p/key", nil)},
+	}
+	c, result := connectClient(t, newNode, oldNode), make(chan error, 1)
+	c.TransactAsync(newContext(t, testTimeout), transaction, func(_ uint64, err error) { result <- err })
+	cluster.awaitAttempts(t, 1)
+	newNode.server.Stop()
+	require.ErrorIs(t, <-result, client.ErrUnknown)
+	require.Len(t, cluster.getAttempts(), 2)
+
+	transaction.ExcludedKeys, transaction.RequestID = nil, "used before"
+	_, err := c.Transact(newContext(t, testTimeout), transaction)
+	require.ErrorIs(t, err, client.ErrRefused)
+}
+
 func TestExpiredRequestIDIsNotRetried(t *testing.T) {
 	t.Parallel()
 	cluster := newFakeCluster("a")

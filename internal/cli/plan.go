@@ -129,20 +129,30 @@ func (f *planFlags) checkSchemas(ctx context.Context, c *client.Client, plan cha
 func (f *planFlags) savePlan(command *cobra.Command, c *client.Client, plan changeset.Plan, remainingReplanCount int) (planResult, error) {
 	saver := changeset.Saver{Cluster: c, Timeout: f.timeout}
 	remaining, cursor := plan.Changes, plan.Base.Cursor
+	isGuardedTree := plan.GuardsPrefix && plan.PlanAgain != nil && len(remaining) <= kv.MaxOperationCount
+	if isGuardedTree && remainingReplanCount == maxReplanCount {
+		plan.ExcludedKeys = nil // Without them, a node of any release can resolve a lost result.
+	}
 	push, isWithinLimits := plan.BuildPush()
 	if isWithinLimits && len(remaining) > 0 {
 		result, err := f.sendPush(command.Context(), c, push)
 		if !errors.Is(err, client.ErrConditionFailed) {
 			return result, err
 		}
-		isGuardedTree := plan.GuardsPrefix && plan.PlanAgain != nil && len(remaining) <= kv.MaxOperationCount
-		if isGuardedTree && remainingReplanCount > 0 {
+		if isGuardedTree {
 			again, err := plan.PlanAgain()
 			if err != nil {
 				return planResult{}, err
 			}
 			if plan.HasSameChanges(again) {
 				plan.Base, plan.ExcludedKeys, plan.GuardsPrefix = again.Base, again.ExcludedKeys, again.GuardsPrefix
+				if remainingReplanCount == 0 {
+					if !f.allowsParts {
+						return planResult{}, changeset.NewConflictError(fmt.Sprintf(
+							"keys under the prefix %q that the command leaves alone keep changing; pass --in-parts to depend only on the keys that it changes", plan.Base.Prefix))
+					}
+					plan.GuardsPrefix, plan.PlanAgain = false, nil
+				}
 				return f.savePlan(command, c, plan, remainingReplanCount-1)
 			}
 		}

@@ -56,6 +56,35 @@ func TestPlanOverwritesNoConcurrentEdit(t *testing.T) {
 	checkEditOfAnotherKey(t, shell)
 	checkDelayedPartOfEarlierRun(t, shell)
 	checkEditBesideIgnoredKeys(t, shell)
+	checkCreationOfIgnoredKeys(t, shell)
+}
+
+// K1065. An ignored key is created after every comparison.
+func checkCreationOfIgnoredKeys(t *testing.T, shell testShell) {
+	filePath := filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(filePath, []byte("new"), 0o600))
+	tree, command, createdCount := filetree.Tree{Paths: map[string]string{"a": filePath}}, &cobra.Command{}, 0
+	command.SetContext(t.Context())
+	command.SetErr(io.Discard)
+	flags := addPlanFlags(command)
+	require.NoError(t, command.ParseFlags(shell.buildArguments("apply")[1:]))
+	applyTree := func(c *client.Client) error {
+		planTree := func() (changeset.Plan, error) {
+			plan, err := changeset.PlanTree(t.Context(), tree, flags.newLinearizableRead().listPages(t.Context(), c, "created/"), changeset.TreeOptions{Prefix: "created/"})
+			createdCount++
+			shell.runCommand(fmt.Sprintf("put created/.%d new", createdCount), "", exitSuccess)
+			return plan.Plan, err
+		}
+		plan, err := planTree()
+		require.NoError(t, err)
+		plan.PlanAgain = planTree
+		_, err = flags.savePlan(command, c, plan, maxReplanCount)
+		return err
+	}
+	require.ErrorContains(t, flags.runWithClient(applyTree), "pass --in-parts")
+	flags.allowsParts = true
+	require.NoError(t, flags.runWithClient(applyTree))
+	require.Contains(t, shell.runCommand("get --linearizable created/a", "", exitSuccess), "new\n")
 }
 
 // K1016. Ignored keys change after every comparison, and another write follows the last one.

@@ -10,6 +10,6 @@
 
 **Rejected.** Retries alone never pass beside a key that changes faster than a push takes. A condition for each unchanged key misses an added key, and covers only 1,000.
 
-**Cost.** One additive field. A run is refused if ignored keys are created during each of six attempts, if more than 100 keep changing, or if one keeps changing and the node runs an earlier release, which ignores the field.
+**Cost.** One additive field. A run is refused if ignored keys are created during each of six attempts, if more than 100 keep changing, or if one keeps changing and the node runs an earlier release, which ignores the field. The fix caused [K1063](K1063-saved-apply-is-refused-by-another-release.md) and [K1065](K1065-ignored-keys-refuse-every-apply.md).
 
 **Test.** `checkEditBesideIgnoredKeys` in `cli.TestPlanOverwritesNoConcurrentEdit`.
