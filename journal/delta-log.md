@@ -46,7 +46,8 @@ We first assumed that a replay always beats a snapshot. The first comparison sho
 A snapshot skips three of four edits, and decodes none. A node that applies barely more than the peak would replay for minutes, where it used to take a snapshot.
 
 So a node behind the trim point watches its own speed. If its feed is busy for 80% of 3 s, and replays less than 2 s of the journal in a second, it takes the snapshot.
-That is the speed which T24 needs, and above it the replay is worth what it spares watches, children and archives. A node that waits for its link continues, because the deltas are the fewer bytes.
+That is the speed which T24 needs, and above it the replay is worth what it spares watches, children and archives. A node that waits for its link continues.
+We assumed that deltas are always the fewer bytes, which is false for a few busy keys ([K1024](bugs/K1024-replay-costs-more-than-a-snapshot.md)). So a source drops trimmed deltas while its log is larger than its data.
 
 ## Rules
 

@@ -19,7 +19,7 @@ import (
 
 // A source can replay batches from before its trim point, but only with deltas, and no voter can confirm them to the auditor.
 // A node needs a snapshot if it cannot apply such a batch. It also takes one if it applies them too slowly, because a snapshot
-// skips the replaced versions. On a slow link it does not, because the deltas are smaller. See journal/delta-log.md.
+// skips the replaced versions. On a slow link it does not, because a source keeps no more deltas than data. See journal/delta-log.md.
 const (
 	// A replay is too slow if the feed is busy in minBusyCount of replaySampleCount
 	// samples, and yet applies less than minReplaySpeed seconds of the journal in a second.

@@ -9,6 +9,8 @@ import (
 const (
 	// maxTrimmedDeltaAge bounds how long the delta log keeps text that the store has trimmed.
 	maxTrimmedDeltaAge = 3 * time.Minute
+	// A replay of minReplaySize bytes is short on any link, and spares the watches a snapshot even if the data is smaller.
+	minReplaySize = 2 << 20
 )
 
 // GetPackedDeltas returns the batch at batchIndex as this node received or sent it, if it had deltas and the node has not
@@ -36,13 +38,19 @@ func (s *state) resetDeltaLog() {
 	s.deltaLog.RemoveAll()
 }
 
+// getMaxReplaySize returns the size of the delta log above which it drops trimmed batches. A snapshot
+// and its values cost at most about head.LiveBytes, which is far less than the edits of a few busy keys.
+func (s *state) getMaxReplaySize(head *Head) int64 {
+	return min(s.options.Retention.MaxBytes, max(head.LiveBytes, minReplaySize))
+}
+
 // maintainDeltaLog keeps a trimmed batch only if the limits of size have trimmed it, and not a purge, a Compact request or its age.
 func (t *trimmer) maintainDeltaLog(now time.Duration) {
 	readLock := t.mutex.RLock()
 	newest := t.journal.getNewest()
 	trimIndex, purgeEnd, compactCursor, uptime := t.GetHead().TrimIndex, t.journal.getPurgeEnd(), newest.compactCursor, newest.cluster.Uptime
 	readLock.Unlock()
-	maxSize, maxAge := t.options.Retention.MaxBytes, min(t.options.Retention.MaxAge, maxTrimmedDeltaAge)
+	maxSize, maxAge := t.getMaxReplaySize(t.GetHead()), min(t.options.Retention.MaxAge, maxTrimmedDeltaAge)
 	t.deltaLog.TrimEntries(trimIndex, maxSize, func(entry *deltalog.Entry) bool {
 		return entry.PreviousCursor < purgeEnd || entry.Cursor < compactCursor || max(now-entry.AppliedAt, uptime-entry.Uptime) > maxAge
 	})

@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -255,4 +256,43 @@ func TestSubscriberOfDeltasPinsOnlyABacklogWithAGap(t *testing.T) {
 		f.advanceTime(0)
 		require.Equal(t, hasGap, f.source.GetHead().TrimIndex < 4, "batch 4 is the next edit")
 	}
+}
+
+// newLargeRetentionFixture returns a source that trims by the number of changes, and has dataSize bytes besides the edited key.
+func newLargeRetentionFixture(t *testing.T, dataSize int, maxChanges int64) *deltaLogFixture {
+	f := newDeltaLogFixture(t)
+	f.options.FS, f.options.SegmentSize = faultfs.NewMemory(1), 1<<20
+	f.options.Retention = store.Retention{MaxBytes: 1 << 30, MaxChanges: maxChanges}
+	var err error
+	f.source, err = store.Open(f.options)
+	require.NoError(t, err)
+	require.NoError(t, f.source.Apply(f.first))
+	for i := range dataSize >> 19 {
+		require.NoError(t, f.source.Apply(f.journal.BuildBatch(batchtest.Write{Key: strconv.Itoa(i), Value: f.model.drawBytes(1 << 19)})))
+	}
+	return f
+}
+
+func TestReplayCostsNoMoreThanTheData(t *testing.T) {
+	for dataSize, keepsEveryEdit := range map[int]bool{0: false, 4 << 20: true} {
+		f := newLargeRetentionFixture(t, dataSize, 100)
+		firstEditIndex := f.source.GetHead().Index + 1
+		for range 3000 { // Their deltas have 3 MB.
+			f.applyEdit(f.model.drawBytes(900))
+		}
+		f.advanceTime(10 * time.Second)
+		require.Positive(t, f.countPackedBatches())
+		require.Equal(t, keepsEveryEdit, f.source.GetHead().TrimIndex-f.countPackedBatches() < firstEditIndex, "dataSize %d", dataSize)
+	}
+}
+
+func TestSubscriberPinsABacklogThatTheDeltaLogWouldDrop(t *testing.T) {
+	f := newLargeRetentionFixture(t, 0, 3000)
+	for range 3000 {
+		f.applyEdit(f.model.drawBytes(900))
+	}
+	f.clock.Advance(10 * time.Second)
+	f.source.RetainBacklog(2)
+	f.advanceTime(0)
+	require.LessOrEqual(t, f.source.GetHead().TrimIndex, uint64(2))
 }

@@ -43,9 +43,9 @@ func (r *journalReader) ReadSubscribedBatches(afterIndex uint64, maxBytes int) (
 }
 
 // RetainBacklog is the pin of ReadSubscribedBatches for a subscriber at afterIndex that reads GetPackedDeltas.
-// It needs none if the delta log has its whole backlog, which would cost ten times as much to retain whole.
+// It needs none if the delta log has and will keep its whole backlog, which would cost ten times as much to retain whole.
 func (r *journalReader) RetainBacklog(afterIndex uint64) {
-	if headIndex := r.GetHead().Index; afterIndex < headIndex && !r.deltaLog.HasRange(afterIndex+1, headIndex) {
+	if head := r.GetHead(); afterIndex < head.Index && !r.deltaLog.HasRange(afterIndex+1, head.Index, r.getMaxReplaySize(head)) {
 		position, _ := r.GetPosition(afterIndex) // The cursor is 0 if afterIndex is trimmed.
 		r.subscriberPin.addCursor(position.Cursor, r.options.Clock.GetElapsed(), subscriberPinInterval)
 	}

@@ -600,3 +600,5 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1021](K1021-traefik-skips-a-confirmed-certificate.md): certificates that Traefik skips are confirmed
 - [K1019](K1019-relay-stays-on-a-slow-voter.md): a relay with a backlog stays on a voter whose path has become slow
 - [K1023, K1025](K1023-K1025-delta-files-fill-the-disk.md): delta files fill a disk for good, and voters erase their history to make room for them
+- [K1024](K1024-replay-costs-more-than-a-snapshot.md): on a narrow link, a replica replays 40 times the bytes of a snapshot
+- [K1026](K1026-joiner-outlasts-the-retention.md): under edits, a joiner whose copy outlasts the retention never completes (open)

@@ -9,11 +9,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/internal/dev/faultfs"
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/replica/liveness"
 	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -142,4 +145,25 @@ func TestJoinerThatIsCompleteStillReceivesEditsOfSkippedVersionsWhole(t *testing
 		}
 		require.Less(t, f.writeDocument(f.parent, f.journal.Records[documentKey]), uint64(maxDeltaBatchSize), "no base was missing, so deltas are not suspended")
 	})
+}
+
+func TestJoinerBehindTheTrimPointContinuesWithoutABase(t *testing.T) {
+	manualClock, journal := new(clock.Manual), batchtest.NewJournal()
+	source, err := store.Open(store.Options{FS: faultfs.NewMemory(0), Directory: "store", Clock: manualClock, Retention: store.Retention{MaxChanges: 4}})
+	require.NoError(t, err)
+	require.NoError(t, source.Apply(journal.BuildBatch(newDocument(documentKey))))
+	joiner := openJoinerStore(t, source)
+	for range 10 {
+		require.NoError(t, source.Apply(journal.BuildBatch(newEdit(journal.Records[documentKey]))))
+	}
+	manualClock.Advance(10 * time.Second)
+	_, err = source.Maintain()
+	require.NoError(t, err)
+	require.Greater(t, source.GetHead().TrimIndex, joiner.GetHead().Index)
+
+	missing := &peerpb.MissingValues{Cursor: joiner.GetHead().Cursor, Ranges: []*peerpb.VersionRange{{Last: math.MaxUint64}}}
+	group, err := (&Server{Reader: source.Reader}).ReadDecodableGroup(joiner.GetHead().Index+1, false, missing)
+	require.NoError(t, err)
+	_, err = batch.Unpack(group.Batches[0], joiner.ReadBase)
+	knownbug.ExpectFailure(t, "K1026", err, "the base of a delta is not available")
 }

@@ -108,12 +108,12 @@ func (l *Log) findEntry(index uint64) (sequence uint64, isFound bool) {
 	return sequence, sequence < l.entries.GetEnd() && l.entries.Get(sequence).Index == index
 }
 
-// HasRange reports whether the log has every batch from firstIndex through lastIndex.
-func (l *Log) HasRange(firstIndex, lastIndex uint64) bool {
+// HasRange reports whether the log has every batch from firstIndex through lastIndex, and at most maxSize bytes from firstIndex on.
+func (l *Log) HasRange(firstIndex, lastIndex uint64, maxSize int64) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	sequence, isFound := l.findEntry(firstIndex)
-	return isFound && l.reachesIndex(sequence, lastIndex)
+	return isFound && l.reachesIndex(sequence, lastIndex) && l.endOffset-l.entries.Get(sequence).offset <= maxSize
 }
 
 // reachesIndex reports whether the entries from sequence on have no gap before lastIndex, which must not precede them.

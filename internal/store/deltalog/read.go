@@ -2,6 +2,7 @@ package deltalog
 
 import (
 	"fmt"
+	"math"
 	"sort"
 
 	"github.com/zeebo/xxh3"
@@ -56,7 +57,7 @@ func (l *Log) ReadBatch(index uint64, needsDeltas bool) []byte {
 	if err == nil {
 		return found.data
 	}
-	if l.HasRange(index, index) { // Otherwise its file was removed during the read.
+	if l.HasRange(index, index, math.MaxInt64) { // Otherwise its file was removed during the read.
 		l.options.Logger.Warn("cannot read deltas, so subscribers that are behind get whole values", "index", index, "error", err)
 		l.removeEntriesBefore(found.source.endOffset)
 	}
