@@ -30,6 +30,9 @@ type Tracker struct {
 	nextExpiry  time.Time
 	// isWithheld is true for the keys of expiryTimes whose record the consumers have not received, because no view has shown its TTL.
 	isWithheld map[string]bool
+	// retainedExpiryTimes holds, for a withheld key, the expiry time that the consumers' record of it had in expiryTimes.
+	// Unlike TTLDeadline, it is on the monotonic clock.
+	retainedExpiryTimes map[string]time.Time
 	// omittedKeys, in order, are those that are withheld, or whose TTL has passed on this process's clock while the mirror cannot tell. A later view decides about them again.
 	omittedKeys []string
 }
@@ -64,12 +67,16 @@ func (t *Tracker) ApplyView(view client.View, startTime time.Time) *Snapshot {
 
 // applyEvents updates the records of the snapshot. In the first view of a cluster, events has every key.
 func (t *Tracker) applyEvents(view ttlSource, events []client.Event, isFirstView bool, now time.Time) {
+	previous := *t
 	if isFirstView {
 		t.records, t.expiryTimes, t.isWithheld = recordset.Set{}, map[string]time.Time{}, map[string]bool{}
+		t.retainedExpiryTimes = map[string]time.Time{}
 	}
 	isChanged, builder := isFirstView || len(events) > 0, recordset.NewBuilder(t.records)
 	expiryDeadlines := map[string]int64{}
 	for _, event := range events {
+		deliveredExpiry := previous.getDeliveredExpiry(event.Key)
+		delete(t.retainedExpiryTimes, event.Key)
 		delete(t.expiryTimes, event.Key)
 		delete(t.isWithheld, event.Key)
 		if event.Deleted {
@@ -85,7 +92,7 @@ func (t *Tracker) applyEvents(view ttlSource, events []client.Event, isFirstView
 		read, _ := view.Get(event.Key) // Beyond a staleness bound, this misses only a lease without a TTL.
 		record := &recordset.Record{Key: event.Key, Value: event.Value, Version: event.Cursor, HasLease: read.HasLease || err != nil || remainingTTL > 0}
 		if err != nil {
-			t.scheduleExpiry(event.Key, t.inheritExpiry(record, now))
+			t.scheduleExpiry(event.Key, t.inheritExpiry(record, deliveredExpiry, now))
 		} else if remainingTTL > 0 {
 			record.TTLDeadline = now.Add(remainingTTL).UnixMilli()
 			t.scheduleExpiry(event.Key, now.Add(remainingTTL))
@@ -119,17 +126,33 @@ func (t *Tracker) applyEvents(view ttlSource, events []client.Event, isFirstView
 
 // inheritExpiry returns the expiry time of a record whose TTL the view cannot tell. If the consumers have that record, it keeps their TTLDeadline.
 // Otherwise it is withheld, unless they have nothing at all, since Snapshot.HasUnknownTTL keeps them from enforcing their first records.
-func (t *Tracker) inheritExpiry(record *recordset.Record, now time.Time) time.Time {
+func (t *Tracker) inheritExpiry(record *recordset.Record, deliveredExpiry, now time.Time) time.Time {
 	delivered := t.snapshot.Records.GetRecord(record.Key) // A file has no version, and an equal value may have been put again with another TTL.
 	if delivered != nil && delivered.Version == record.Version && bytes.Equal(delivered.Value, record.Value) {
 		record.TTLDeadline = delivered.TTLDeadline
 	} else if t.snapshot.Generation != 0 || t.ReadInherited != nil {
-		t.isWithheld[record.Key] = true
+		t.isWithheld[record.Key], t.retainedExpiryTimes[record.Key] = true, deliveredExpiry
 	}
 	if record.TTLDeadline == 0 {
 		return now
 	}
-	return time.UnixMilli(record.TTLDeadline)
+	return selectExpiry(record, deliveredExpiry)
+}
+
+// getDeliveredExpiry returns the expiry time of the consumers' record of key, or the zero time if this process has computed none.
+func (t *Tracker) getDeliveredExpiry(key string) time.Time {
+	if t.isWithheld[key] {
+		return t.retainedExpiryTimes[key]
+	}
+	return t.expiryTimes[key]
+}
+
+// selectExpiry returns monotonicExpiry, which no step of the wall clock moves, or the TTLDeadline of record if that is the zero time.
+func selectExpiry(record *recordset.Record, monotonicExpiry time.Time) time.Time {
+	if monotonicExpiry.IsZero() {
+		return time.UnixMilli(record.TTLDeadline)
+	}
+	return monotonicExpiry
 }
 
 // getRetainedRecord returns the record of key that the consumers have, or nil if they have none or its TTL has passed at now.
@@ -138,7 +161,7 @@ func (t *Tracker) getRetainedRecord(key string, now time.Time) *recordset.Record
 	if t.snapshot.Generation == 0 && t.ReadInherited != nil {
 		record = t.ReadInherited(key)
 	}
-	if record != nil && record.TTLDeadline != 0 && record.TTLDeadline <= now.UnixMilli() {
+	if record != nil && record.TTLDeadline != 0 && !now.Before(selectExpiry(record, t.getDeliveredExpiry(key))) {
 		return nil
 	}
 	return record
@@ -156,8 +179,10 @@ func (t *Tracker) needsGeneration(omittedKeys []string, now time.Time) bool {
 func (t *Tracker) OmitExpiredKeys(now time.Time) (_ *Snapshot, nextExpiry time.Time) {
 	omittedKeys, nextExpiry := t.listOverdueKeys(now)
 	for _, key := range omittedKeys {
-		if record := t.getRetainedRecord(key, now); record != nil && record.TTLDeadline != 0 && (nextExpiry.IsZero() || record.TTLDeadline < nextExpiry.UnixMilli()) {
-			nextExpiry = time.UnixMilli(record.TTLDeadline)
+		if record := t.getRetainedRecord(key, now); record != nil && record.TTLDeadline != 0 {
+			if expiry := selectExpiry(record, t.getDeliveredExpiry(key)); nextExpiry.IsZero() || expiry.Before(nextExpiry) {
+				nextExpiry = expiry
+			}
 		}
 	}
 	if !t.needsGeneration(omittedKeys, now) {
@@ -224,6 +249,7 @@ func (t *Tracker) takeExpiredKeys(view ttlSource, now time.Time) (keys []string,
 		remainingTTL, exists, err := view.GetTTL(key)
 		if err == nil {
 			delete(t.isWithheld, key)
+			delete(t.retainedExpiryTimes, key)
 		}
 		if err == nil && !exists {
 			keys = append(keys, key)

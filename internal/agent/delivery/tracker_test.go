@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/mirror/recordset"
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 var startTime = time.Unix(1_000_000, 0)
@@ -51,6 +53,39 @@ func TestRestoreNeitherReturnsAnEndedKeyNorExtendsATTL(t *testing.T) {
 	require.Equal(t, "ended", tracker.snapshot.WithheldKey)
 	_, nextExpiry := tracker.OmitExpiredKeys(startTime)
 	require.Equal(t, startTime.Add(time.Minute), nextExpiry)
+}
+
+// Behind a long round trip, the view cannot tell the TTL of a key that was put just now.
+func TestWithheldKeyLeavesEarlierWritesConfirmed(t *testing.T) {
+	var tracker Tracker
+	applyFirstView(&tracker, fakeView{"policy": 0}, newPut("policy", "", 1))
+	tracker.applyEvents(fakeView{"policy": 0}, []client.Event{newPut("session", "", 2)}, false, startTime)
+	tracker.snapshot.Position = client.MirrorPosition{ClusterID: "cluster", Cursor: 2}
+	require.NotNil(t, tracker.snapshot.Records.GetRecord("policy"))
+	var err error
+	if tracker.snapshot.GetPositionOf(&tracker.snapshot).Cursor < 1 {
+		err = errors.New("the activated position is before cursor 1")
+	}
+	knownbug.ExpectFailure(t, "K1069", err, "before cursor 1")
+}
+
+// K1071 and K1072. After a step of the wall clock, TTLDeadline differs from the expiry time by that step.
+func TestStepOfTheWallClockMovesNoExpiry(t *testing.T) {
+	for _, step := range []time.Duration{-2 * time.Hour, 2 * time.Hour} {
+		for _, restoredVersions := range [][]uint64{nil, {1}, {2}, {2, 3}, {2, 1}} {
+			var tracker Tracker
+			applyFirstView(&tracker, fakeView{"ban": time.Hour}, newPut("ban", "", 1))
+			tracker.snapshot.Records.GetRecord("ban").TTLDeadline -= step.Milliseconds()
+			for _, version := range restoredVersions {
+				applyFirstView(&tracker, nil, newPut("ban", "", version))
+			}
+			_, nextExpiry := tracker.OmitExpiredKeys(startTime)
+			require.NotNil(t, tracker.snapshot.Records.GetRecord("ban"), "step %v, versions %v", step, restoredVersions)
+			require.Equal(t, startTime.Add(time.Hour), nextExpiry)
+			tracker.OmitExpiredKeys(nextExpiry)
+			require.Nil(t, tracker.snapshot.Records.GetRecord("ban"), "step %v, versions %v", step, restoredVersions)
+		}
+	}
 }
 
 // K835 and K1014. The suspended value is "allow" at version 2.
