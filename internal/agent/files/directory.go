@@ -202,6 +202,7 @@ func (d *directory) addExpiryDeadlines(deadlines map[string]int64) {
 
 // removeEndedKeys replaces switchTree for a snapshot that forms no tree. It keeps the files, except those of the temporary keys that snapshot lacks.
 // A key that is deleted before the end of its TTL gets a permanent file, also for the next process, since that deletion may be a part of a transaction.
+// The file of a key that was put again keeps its value, and takes the new TTL.
 func (d *directory) removeEndedKeys(snapshot *delivery.Snapshot, now time.Time) (isSwitched bool, err error) {
 	if err := d.loadRecords(); err != nil || d.records == nil {
 		return false, err
@@ -210,11 +211,17 @@ func (d *directory) removeEndedKeys(snapshot *delivery.Snapshot, now time.Time) 
 	for key, record := range snapshot.Records.ListChanges(d.records) {
 		deadline, isExpiring := d.expiryDeadlines[key]
 		switch delivered := d.records.GetRecord(key); {
-		case record != nil || !delivered.HasLease:
-		case delivered.TTLDeadline <= now.UnixMilli() || isExpiring && deadline <= now.UnixMilli():
+		case record != nil:
+			delete(d.expiryDeadlines, key)
+			if delivered != nil && (delivered.HasLease != record.HasLease || record.HasLease && delivered.TTLDeadline != record.TTLDeadline) {
+				remaining.PutRecord(&recordset.Record{Key: key, Value: delivered.Value, Version: delivered.Version, HasLease: record.HasLease, TTLDeadline: record.TTLDeadline})
+				delete(d.stamps, key)
+				isChanged = true
+			}
+		case delivered.HasLease && delivered.TTLDeadline <= now.UnixMilli() || isExpiring && deadline <= now.UnixMilli():
 			remaining.DeleteRecord(key)
 			isChanged = true
-		case !isExpiring && delivered.TTLDeadline > now.Add(delivery.DeadlineTolerance).UnixMilli():
+		case delivered.HasLease && !isExpiring && delivered.TTLDeadline > now.Add(delivery.DeadlineTolerance).UnixMilli():
 			remaining.PutRecord(&recordset.Record{Key: key, Value: delivered.Value, Version: delivered.Version})
 			isChanged = true
 		}

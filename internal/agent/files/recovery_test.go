@@ -139,6 +139,44 @@ func TestDeletionThatMayBeAnExpiryKeepsTheDeadlineOfTheFile(t *testing.T) {
 	}
 }
 
+// K1067 and K1068. A deadline of 0 stands for a permanent key.
+func TestFileTakesTheNewTTLOfItsKeyBesideAnInvalidKey(t *testing.T) {
+	now := time.Now()
+	early, late := now.Add(time.Hour).UnixMilli(), now.Add(2*time.Hour).UnixMilli()
+	putBan := func(snapshot *delivery.Snapshot, version uint64, deadline int64) *delivery.Snapshot {
+		builder := recordset.NewBuilder(snapshot.Records)
+		builder.PutRecord(&recordset.Record{Key: "ban", Value: fmt.Append(nil, version), Version: version, HasLease: deadline != 0, TTLDeadline: deadline})
+		snapshot.Records = builder.Build()
+		return snapshot
+	}
+	for _, deadlines := range [][2]int64{{early, late}, {early, 0}, {late, early}, {0, early}} {
+		d, valid := openTestDirectory(t, t.TempDir()), putBan(newBanSnapshot(0), 1, deadlines[0])
+		require.NoError(t, d.switchTree(valid))
+		invalid := putBan(deliverytest.ApplyWrite(valid, map[string]string{"notes/": "1"}), 2, deadlines[1])
+		for _, isSwitchExpected := range []bool{true, false} {
+			isSwitched, err := d.removeEndedKeys(invalid, now)
+			require.NoError(t, err)
+			require.Equal(t, isSwitchExpected, isSwitched, deadlines)
+		}
+		info, err := os.Stat(filepath.Join(d.path, currentName, "ban"))
+		require.NoError(t, err)
+		file := newFileRecord("ban", info)
+		require.Equal(t, deadlines[1] != 0, file.HasLease, deadlines)
+		require.True(t, !file.HasLease || file.TTLDeadline == deadlines[1], deadlines)
+		require.Equal(t, "1", readTree(t, filepath.Join(d.path, currentName))["ban"])
+	}
+}
+
+// K1068. The output skips the generation in which the key has a TTL.
+func TestPermanentFileOfAnExpiredKeyIsRemovedBesideAnInvalidKey(t *testing.T) {
+	d, valid, now := openTestDirectory(t, t.TempDir()), newBanSnapshot(0), time.Now()
+	require.NoError(t, d.switchTree(valid))
+	d.addExpiryDeadlines(map[string]int64{"lasting": now.UnixMilli()})
+	_, err := d.removeEndedKeys(deliverytest.ApplyWrite(valid, map[string]string{"notes/": "1", "lasting": deliverytest.Deleted}), now)
+	require.NoError(t, err)
+	require.NoFileExists(t, filepath.Join(d.path, currentName, "lasting"))
+}
+
 func writeInheritedTree(directoryPath string, snapshot *delivery.Snapshot) error {
 	d, err := openDirectory(directoryPath)
 	if err != nil {
