@@ -24,7 +24,8 @@ import (
 )
 
 const (
-	maxPEMFileSize = 1 << 20
+	maxPEMFileSize   = 1 << 20
+	defaultStoreName = "default"
 	// base64PEMPrefix starts the base64 encoding of "-----BEGIN".
 	base64PEMPrefix = "LS0tLS1CRUdJT"
 )
@@ -154,9 +155,17 @@ func listElements(value any) []any {
 
 // checkTLS checks the certificates of the top-level name tls.
 func checkTLS(section any, directory string) error {
-	certificates := slices.Clone(listElements(getField(section, "certificates")))
-	for _, store := range getFields(getField(section, "stores")) {
-		certificates = append(certificates, listElements(getField(store, "defaultCertificate"))...)
+	list := getField(section, "certificates")
+	certificates, isList := list.([]any)
+	if !isList && list != nil && list != "" && (getFields(list) == nil || len(getFields(list)) > 0) {
+		return errors.New("certificates is not a list")
+	}
+	for name, store := range getFields(getField(section, "stores")) {
+		defaults := listElements(getField(store, "defaultCertificate"))
+		if len(defaults) > 0 && name != defaultStoreName {
+			return fmt.Errorf("defaultCertificate is in the store %.40q, and Traefik serves only the store default", name)
+		}
+		certificates = slices.Concat(certificates, defaults)
 	}
 	for _, certificate := range certificates {
 		if err := checkCertificate(certificate, directory); err != nil {
@@ -168,8 +177,7 @@ func checkTLS(section any, directory string) error {
 
 // checkCertificate parses whichever of certFile and keyFile it can read. Outside directory, Traefik may be able to read more.
 func checkCertificate(certificate any, directory string) error {
-	stores := listElements(getField(certificate, "stores"))
-	if len(stores) > 0 && !slices.ContainsFunc(stores, func(store any) bool { return slices.Contains(strings.Split(fmt.Sprint(store), ","), "default") }) {
+	if stores := listStoreNames(getField(certificate, "stores")); len(stores) > 0 && !slices.Contains(stores, defaultStoreName) {
 		return fmt.Errorf("stores is %v, and Traefik serves only the store default", stores)
 	}
 	var contents [2][]byte
@@ -190,10 +198,32 @@ func checkCertificate(certificate any, directory string) error {
 	case certificatePEM != nil:
 		_, err := x509.ParseCertificate(findPEMBlock(certificatePEM, "CERTIFICATE"))
 		return err
-	case keyPEM != nil && !isDER(findPEMBlock(keyPEM, "PRIVATE KEY")):
-		return errors.New("keyFile has no private key")
+	case keyPEM != nil && !isPrivateKey(findPEMBlock(keyPEM, "PRIVATE KEY")):
+		return errors.New("keyFile has no private key, or an encrypted one")
 	}
 	return nil
+}
+
+// listStoreNames splits a string at its commas, but no element of a list, like Traefik.
+func listStoreNames(stores any) (names []string) {
+	if text, isText := stores.(string); isText {
+		for name := range strings.FieldsFuncSeq(text, func(character rune) bool { return character == ',' }) {
+			names = append(names, strings.TrimSpace(name))
+		}
+		return names
+	}
+	for _, name := range listElements(stores) {
+		names = append(names, fmt.Sprint(name))
+	}
+	return names
+}
+
+// isPrivateKey reports whether data has one of the encodings that tls.X509KeyPair accepts.
+func isPrivateKey(data []byte) bool {
+	_, pkcs1Err := x509.ParsePKCS1PrivateKey(data)
+	_, pkcs8Err := x509.ParsePKCS8PrivateKey(data)
+	_, ecErr := x509.ParseECPrivateKey(data)
+	return pkcs1Err == nil || pkcs8Err == nil || ecErr == nil
 }
 
 // findPEMBlock returns the bytes of the first block whose type ends in typeSuffix, or nil.
