@@ -28,6 +28,8 @@ type foreignWriteDetector struct {
 	// observed is complete through watchCursor.
 	watchCursor uint64
 	watchError  error
+	// isStale means that writes after watchCursor may exist which the watch cannot receive.
+	isStale bool
 }
 
 // startForeignWriteDetector covers the writes after the current state, until ctx ends.
@@ -47,7 +49,7 @@ func (m *Migration) startForeignWriteDetector(ctx context.Context) *foreignWrite
 func (d *foreignWriteDetector) observeUpdate(update client.Update, err error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.watchCursor, d.watchError = max(d.watchCursor, update.Cursor), err
+	d.watchCursor, d.watchError, d.isStale = max(d.watchCursor, update.Cursor), err, update.Stale
 	putKeys := map[uint64]string{}
 	for _, event := range update.Events {
 		if !event.Deleted {
@@ -75,6 +77,7 @@ func (d *foreignWriteDetector) recordOwnWrite(cursor uint64, changes []client.Op
 }
 
 // checkWrites returns errInterrupted if a foreign write was or may have been saved. No write of the migration may be in flight.
+// checkedCursor is 0 while the watch is stale.
 func (d *foreignWriteDetector) checkWrites() (checkedCursor uint64, _ error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -90,6 +93,8 @@ func (d *foreignWriteDetector) checkWrites() (checkedCursor uint64, _ error) {
 		return 0, fmt.Errorf("%w: watch Tidemark's keys: %w", errInterrupted, d.watchError)
 	case d.watchError != nil:
 		return 0, fmt.Errorf("watch Tidemark's keys: %w", d.watchError)
+	case d.isStale:
+		return 0, nil
 	}
 	return d.watchCursor, nil
 }

@@ -51,3 +51,14 @@ func TestDeleteOfAbsentKeysHidesNoForeignWriteAtItsCursor(t *testing.T) {
 	require.ErrorIs(t, err, errInterrupted)
 	require.ErrorContains(t, err, `"bob"`)
 }
+
+// K1046. reportProgress prints no lag while checkedCursor is below the migration's last write.
+func TestStaleWatchRulesOutNoForeignWrite(t *testing.T) {
+	d := &foreignWriteDetector{own: map[keyChange]bool{}}
+	for _, isStale := range []bool{false, true, false} {
+		d.observeUpdate(client.Update{Header: client.Header{Cursor: 7, Stale: isStale}}, nil)
+		checkedCursor, err := d.checkWrites()
+		require.NoError(t, err)
+		require.Equal(t, isStale, checkedCursor < 7)
+	}
+}
