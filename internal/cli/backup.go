@@ -117,7 +117,8 @@ func compareProgress(a, b *api.NodeStatus) int {
 }
 
 // fetchMissingIndexes sets the index of each node of an earlier release, which reports none, if another endpoint of its cluster has the same cursor and none a greater one.
-func (f *clientFlags) fetchMissingIndexes(ctx context.Context, pool *transport.Pool, endpoints []string, statuses []*api.NodeStatus) {
+// It fails if such a node refuses backups, since it may be ahead.
+func (f *clientFlags) fetchMissingIndexes(ctx context.Context, pool *transport.Pool, endpoints []string, statuses []*api.NodeStatus) error {
 	for index, nodeStatus := range statuses {
 		isTied, isBehind := false, false
 		for _, other := range statuses {
@@ -128,12 +129,18 @@ func (f *clientFlags) fetchMissingIndexes(ctx context.Context, pool *transport.P
 		if nodeStatus.GetClusterId() == "" || nodeStatus.GetBatchIndex() != 0 || !isTied || isBehind {
 			continue
 		}
-		_ = pool.UseConnection(endpoints[index], func(connection *grpc.ClientConn) error { // After a failure, fillMissingIndexes applies.
+		err := pool.UseConnection(endpoints[index], func(connection *grpc.ClientConn) error { // After any other failure, fillMissingIndexes applies.
 			position, err := f.newBackupSource(pool, connection).FetchPosition(ctx)
 			nodeStatus.BatchIndex = position.Index
 			return err
 		})
+		isForeign := f.clusterID != "" && nodeStatus.GetClusterId() != f.clusterID
+		if backup.IsUnavailable(err) && !errors.Is(err, backup.ErrEarlierRelease) && !isForeign {
+			return fmt.Errorf("%s has the greatest cursor, %d, and supplied no backup; omit it from --endpoint to accept one that may be older: %s",
+				endpoints[index], nodeStatus.GetCursor(), rpc.DescribeError(err))
+		}
 	}
+	return nil
 }
 
 // fillMissingIndexes gives a node whose index is unknown the greatest one at its cursor, so that it does not seem to be behind.
@@ -181,7 +188,9 @@ func (f *clientFlags) callFreshestEndpoint(
 			}
 		}
 		if keepsGreatestCursor {
-			f.fetchMissingIndexes(ctx, pool, endpoints, statuses)
+			if err := f.fetchMissingIndexes(ctx, pool, endpoints, statuses); err != nil {
+				return err
+			}
 		}
 		fillMissingIndexes(statuses)
 		getStatus := func(endpoint string) *api.NodeStatus { return statuses[slices.Index(endpoints, endpoint)] }

@@ -72,6 +72,14 @@ func TestStaleBackupRanksANodeOfAnEarlierReleaseByItsBatch(t *testing.T) {
 	}
 }
 
+// K1070.
+func TestStaleBackupNamesAnUnavailableNodeWhoseBatchIsUnknown(t *testing.T) {
+	current := serveFakeNode(t, indexedSource{fakeBackupSource{cursor: 5, isPartitioned: true}, 9, codes.OK})
+	earlier := serveFakeNode(t, indexedSource{fakeBackupSource{cursor: 5}, 0, codes.Unavailable})
+	output := runWithoutTLS(t, exitFailure, "backup", filepath.Join(t.TempDir(), "backup"), "--allow-stale", "--endpoint", current+","+earlier)
+	require.Contains(t, output, earlier+" has the greatest cursor")
+}
+
 func TestBackupTriesTheNextEndpointIfOneLacksCapacityOrHistory(t *testing.T) {
 	for _, refusal := range []codes.Code{codes.ResourceExhausted, codes.OutOfRange} {
 		endpoints := serveFakeNode(t, indexedSource{fakeBackupSource{cursor: 6}, 9, refusal}) + "," + serveFakeNode(t, indexedSource{fakeBackupSource{cursor: 5}, 8, codes.OK})

@@ -6,7 +6,7 @@
 
 **Cause.** Such a node's status has no batch index, so the fix of [K977](K977-stale-backup-omits-a-revocation.md) tied it with the best node at its cursor, and the given order decided.
 
-**Fix.** The end of a backup for the journal has that index in the released build too. If such a node shares the greatest cursor with another endpoint, the command first reads and discards one. If that fails, the tie remains.
+**Fix.** The end of a backup for the journal has that index in the released build too. If such a node shares the greatest cursor with another endpoint, the command first reads and discards one. If the node is unavailable, the command [fails](K1070-stale-backup-skips-an-unknown-batch.md). After any other failure, the tie remains.
 
 **Cost.** One more copy from each such node, only for a stale backup.
 
