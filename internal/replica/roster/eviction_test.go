@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
@@ -70,6 +72,20 @@ func TestMemberWithABoundIsFencedForGood(t *testing.T) {
 	require.Equal(t, Result{}, j.getResult(j.startConfirmation()))
 	j.setBound(0)
 	require.False(t, member.GetRegistration().IsListed)
+}
+
+// admin upgrade is refused only for a member that has a row.
+func TestSilentMemberWithABoundStaysKnownBeforeAnUpgrade(t *testing.T) {
+	j := newTestJournal(t)
+	j.setBound(10 * time.Second)
+	j.registerMember(j.newMember("a"))
+	j.requireRowCounts(1, 0)
+	j.runWriter(time.Minute)
+	var err error
+	if rosterCount, expiredCount := j.getRowCounts(); rosterCount+expiredCount == 0 {
+		err = errors.New("the member has no row")
+	}
+	knownbug.ExpectFailure(t, "K1049", err, "has no row")
 }
 
 func TestMemberTakesNoProofOnceItsEvictionHasBegun(t *testing.T) {
