@@ -13,6 +13,8 @@ import (
 type completeness struct {
 	// uncopiable is the changes that no other voter has, or that this archive would not retain. The start marker keeps its prefix.
 	uncopiable spanSet
+	// absent is the missing changes that no voter had when all of them last answered.
+	absent spanSet
 	// awaited is the changes that a voter had when it last answered. It is disjoint from uncopiable.
 	awaited spanSet
 	// hasUnfitOffer is true if another voter has a missing file for which only the disk space is too small.
@@ -93,14 +95,16 @@ func (a *Archive) recordListings(requested spanSet, listings []*Listing, offered
 	}
 	if len(listings) > 0 && a.silentSourceCount == 0 {
 		awaited, a.hasUnfitOffer, a.uncovered, settledCursor = nil, false, coverage.Extent{}, head.Cursor
+		a.absent = requested
 	}
 	for _, listing := range listings {
 		if listing != nil {
-			awaited = awaited.addSpan(listing.Pending)
+			awaited, a.absent = awaited.addSpan(listing.Pending), a.absent.subtractSpan(listing.Pending)
 		}
 	}
 	isLimitedByDisk := a.lacksSpace || a.maxSize < a.options.MaxBytes
 	for _, file := range offered {
+		a.absent = a.absent.subtractSpan(file.Span)
 		held := current.findFooter(file.footer)
 		switch {
 		case missing.findNewestCursor(file.Span) == 0, held != nil && (!held.isDamaged.Load() || file.isDamaged.Load()):

@@ -11,11 +11,7 @@ func (a *Archive) getHeldExtent(current *contents, head *store.Head) coverage.Ex
 	if current.maxSize <= 0 || current.isStarting(head) {
 		return coverage.Extent{}
 	}
-	all := Span{LastCursor: head.Cursor}
-	unconfirmedCursor := current.listPendingSpans(head).findNewestCursor(all)
-	if current.silentSourceCount > 0 {
-		unconfirmedCursor = max(unconfirmedCursor, current.gaps.findNewestCursor(all))
-	}
+	unconfirmedCursor := current.findUnconfirmedCursor(head)
 	held := coverage.Extent{AfterCursor: current.durableCursor, Size: current.unfinishedSize}
 	for _, file := range current.files {
 		if file.LastCursor > unconfirmedCursor {
@@ -27,6 +23,17 @@ func (a *Archive) getHeldExtent(current *contents, head *store.Head) coverage.Ex
 		held.MaxAge = a.options.MaxAge
 	}
 	return held
+}
+
+// findUnconfirmedCursor returns the newest cursor that the archive lacks and another voter may have, or 0.
+// It includes the changes that are not copied because they do not fit.
+func (c *contents) findUnconfirmedCursor(head *store.Head) uint64 {
+	unarchived := c.listMissingSpans(head).subtractSet(c.absent)
+	for _, file := range c.files { // A damaged file is pending while it can be repaired.
+		unarchived = unarchived.subtractSpan(file.Span)
+	}
+	all := Span{LastCursor: head.Cursor}
+	return max(unarchived.findNewestCursor(all), c.listPendingSpans(head).findNewestCursor(all))
 }
 
 // getRequiredExtent returns coverage.Summary.Required.

@@ -79,6 +79,41 @@ func TestArchiveWithAGapThatASilentVoterMayFillCoversNothingBeforeIt(t *testing.
 	require.True(t, f.coversArchive(other), "a gap on every voter")
 }
 
+// putRandomValue saves a value of size bytes, and ends the newest file of each of archivers.
+func (f *fixture) putRandomValue(size int, archivers ...*fixture) {
+	value := make([]byte, size)
+	for index := range value {
+		value[index] = byte(f.random.Uint32())
+	}
+	f.putOnPeers(fmt.Sprint("key ", len(f.batches)), string(value), archivers...)
+	for _, archiver := range archivers {
+		require.NoError(f.t, archiver.archive.flushFile())
+	}
+}
+
+func TestArchiveThatSkipsFilesAfterASmallOldestOneCoversNoWholeArchive(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	holder := f.newPeer()
+	for _, size := range []int{1, 100 << 10, 100 << 10, 100 << 10} {
+		f.putRandomValue(size, holder)
+	}
+	for name, options := range map[string]Options{"MaxBytes": {MaxBytes: 200 << 10}, "free space": {MinFreeBytes: 1<<40 - 200<<10}} {
+		joiner := f.newEmptyPeerWithOptions(options)
+		require.NoError(t, joiner.copyFiles(holder.archive))
+		require.Equal(t, holder.archive.GetStats().OldestCursor, joiner.archive.GetStats().OldestCursor, name)
+		require.False(t, joiner.coversArchive(holder), name)
+		require.Equal(t, name == "free space", joiner.archive.GetStats().IsNewDiskTooSmall, name)
+	}
+}
+
+func TestGapThatEveryVoterHasConfirmedDoesNotLimitTheCoverageOfAStoppedVoter(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	stopped, _ := f.writeFilesInGap(3)
+	require.NoError(t, errors.Join(stopped.archive.removeFile(stopped.archive.files[1]), stopped.runArchive()))
+	require.NoError(t, errors.Join(f.copyFiles(stopped.archive), f.copyFiles(unreachableSource{})))
+	require.True(t, f.coversArchive(stopped))
+}
+
 func TestArchiveCoversTheLastReportOfAnEqualOneWhoseChangesHaveExpired(t *testing.T) {
 	f := newFixture(t, 1, Options{})
 	peer, _ := f.writeFilesInGap(3)
