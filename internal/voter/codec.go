@@ -43,6 +43,7 @@ func encodeReport(report *consensus.Report) *peerpb.VoterReport {
 		WriterName: report.Writer.Name, WriterAddress: report.Writer.Address, ArrivalCount: report.ArrivalCount,
 		NeedsWriter: report.NeedsWriter, LacksRequests: report.LacksRequests, CopiesHistory: report.CopiesHistory, LacksHistorySpace: report.LacksHistorySpace,
 		HeldHistory: peerpb.EncodeHistoryExtent(report.HistoryCoverage.Held), RequiredHistory: peerpb.EncodeHistoryExtent(report.HistoryCoverage.Required),
+		LacksOldHistory: report.HistoryCoverage.LacksOldHistory, ReportsHistoryCoverage: !report.HistoryCoverage.IsUnknown,
 		AckHash: ackHash, ForkEpoch: report.ForkEpoch, Branch: []byte(report.Branch),
 		EchoProvenTimestampNs: int64(report.Echo.ProvenTimestamp), ChosenVoter: report.ChosenVoter, HasLateAcks: report.HasLateAcks,
 	}
@@ -85,7 +86,10 @@ func decodeReport(m *peerpb.VoterReport) (consensus.Message, error) {
 			NeedsWriter: m.NeedsWriter, LacksRequests: m.LacksRequests,
 			ArchiveState: consensus.ArchiveState{
 				CopiesHistory: m.CopiesHistory, LacksHistorySpace: m.LacksHistorySpace,
-				HistoryCoverage: coverage.Summary{Held: peerpb.DecodeHistoryExtent(m.HeldHistory), Required: peerpb.DecodeHistoryExtent(m.RequiredHistory)},
+				HistoryCoverage: coverage.Summary{
+					Held: peerpb.DecodeHistoryExtent(m.HeldHistory), Required: peerpb.DecodeHistoryExtent(m.RequiredHistory),
+					LacksOldHistory: m.LacksOldHistory, IsUnknown: !m.ReportsHistoryCoverage,
+				},
 			},
 		},
 		Handover: consensus.Handover{

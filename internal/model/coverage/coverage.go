@@ -19,6 +19,15 @@ type Summary struct {
 	Held Extent
 	// Required has the archive's oldest change, and the size and the age at which it drops changes itself.
 	Required Extent
+	// LacksOldHistory is false only if the archive has every change that another voter may have, whatever that one's limits are.
+	LacksOldHistory bool
+	// IsUnknown is true for a voter of the previous release, which reports none of the other fields.
+	IsUnknown bool
+}
+
+// ContainsExtent reports whether e has the oldest change of other. It is false if either is zero.
+func (e Extent) ContainsExtent(other Extent) bool {
+	return e.AfterCursor != 0 && e.AfterCursor <= other.AfterCursor
 }
 
 // CoversExtent reports whether e has the oldest change of required, or reaches one of its limits.

@@ -36,6 +36,12 @@ func (c *contents) findUnconfirmedCursor(head *store.Head) uint64 {
 	return max(unarchived.findNewestCursor(all), c.listPendingSpans(head).findNewestCursor(all))
 }
 
+// lacksOldHistory returns coverage.Summary.LacksOldHistory.
+func (c *contents) lacksOldHistory(head *store.Head) bool {
+	hasExpiredChanges := c.expiredCursor > max(batch.Genesis.Cursor, c.purgeCursor)
+	return c.maxSize <= 0 || c.isStarting(head) || hasExpiredChanges || c.findUnconfirmedCursor(head) != 0
+}
+
 // getRequiredExtent returns coverage.Summary.Required.
 func (a *Archive) getRequiredExtent(current *contents) coverage.Extent {
 	required := coverage.Extent{AfterCursor: current.durableCursor, MaxAge: a.options.MaxAge}
@@ -57,7 +63,8 @@ func (a *Archive) getRequiredExtent(current *contents) coverage.Extent {
 	if current.isShortOfSpace { // The free space swings, and its minimum decides what is kept.
 		limit = min(limit, size)
 	}
-	required.Size = a.getRequiredSize(limit, largestSize)
+	// The report may be a voter's last, and the others' files can reach the full size after it.
+	required.Size = a.getRequiredSize(limit, max(largestSize, getFullFileSize(limit)))
 	return required
 }
 

@@ -114,6 +114,35 @@ func TestGapThatEveryVoterHasConfirmedDoesNotLimitTheCoverageOfAStoppedVoter(t *
 	require.True(t, f.coversArchive(stopped))
 }
 
+func TestArchiveLacksOldHistoryUnlessNoVoterCanHaveMore(t *testing.T) {
+	lacksOldHistory := func(f *fixture) bool { return f.archive.GetStats().Coverage.LacksOldHistory }
+	for maxBytes, isExpected := range map[int64]bool{-1: true, 40 << 10: true, DefaultMaxBytes: false} {
+		f := newFixture(t, 1, Options{MaxBytes: maxBytes})
+		peer, _ := f.writeFilesInGap(12)
+		require.True(t, lacksOldHistory(f), "MaxBytes %d before the copy", maxBytes)
+		require.NoError(t, f.copyFiles(peer.archive))
+		require.Equal(t, isExpected, lacksOldHistory(f), "MaxBytes %d", maxBytes)
+		f.restartNode()
+		require.NoError(t, f.copyFiles(unreachableSource{}))
+		require.Equal(t, isExpected, lacksOldHistory(f), "MaxBytes %d after a restart", maxBytes)
+		f.advanceTime(DefaultMaxAge + time.Hour)
+		f.put("key", "value")
+		require.NoError(t, f.runArchive())
+		require.True(t, lacksOldHistory(f), "MaxBytes %d after the expiry", maxBytes)
+	}
+}
+
+func TestFullArchiveCoversTheLastReportOfAnEqualOneWithSmallFiles(t *testing.T) {
+	options := Options{MaxBytes: 1 << 20}
+	f, stopped := newFixture(t, 1, options), newFixture(t, 2, options)
+	f.putRandomValue(1, stopped)
+	for step := range 40 {
+		f.putRandomValue(80<<10 + f.random.IntN(32<<10))
+		require.NoError(t, errors.Join(f.runArchive(), f.archive.flushFile(), f.runArchive()))
+		require.True(t, f.coversArchive(stopped), "step %d", step)
+	}
+}
+
 func TestArchiveCoversTheLastReportOfAnEqualOneWhoseChangesHaveExpired(t *testing.T) {
 	f := newFixture(t, 1, Options{})
 	peer, _ := f.writeFilesInGap(3)

@@ -80,7 +80,10 @@ type VoterReport struct {
 	LacksHistorySpace     bool           `protobuf:"varint,55,opt,name=lacks_history_space,json=lacksHistorySpace,proto3" json:"lacks_history_space,omitempty"`
 	HeldHistory           *HistoryExtent `protobuf:"bytes,53,opt,name=held_history,json=heldHistory,proto3" json:"held_history,omitempty"`
 	RequiredHistory       *HistoryExtent `protobuf:"bytes,54,opt,name=required_history,json=requiredHistory,proto3" json:"required_history,omitempty"`
-	RestoreId             uint64         `protobuf:"fixed64,58,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	LacksOldHistory       bool           `protobuf:"varint,61,opt,name=lacks_old_history,json=lacksOldHistory,proto3" json:"lacks_old_history,omitempty"`
+	// False in the previous release, which sends none of the three fields above.
+	ReportsHistoryCoverage bool   `protobuf:"varint,62,opt,name=reports_history_coverage,json=reportsHistoryCoverage,proto3" json:"reports_history_coverage,omitempty"`
+	RestoreId              uint64 `protobuf:"fixed64,58,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	// The sender's own diagnosis, in the first report on the stream after each new one.
 	Diagnosis     *Diagnosis `protobuf:"bytes,60,opt,name=diagnosis,proto3" json:"diagnosis,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -481,6 +484,20 @@ func (x *VoterReport) GetRequiredHistory() *HistoryExtent {
 	return nil
 }
 
+func (x *VoterReport) GetLacksOldHistory() bool {
+	if x != nil {
+		return x.LacksOldHistory
+	}
+	return false
+}
+
+func (x *VoterReport) GetReportsHistoryCoverage() bool {
+	if x != nil {
+		return x.ReportsHistoryCoverage
+	}
+	return false
+}
+
 func (x *VoterReport) GetRestoreId() uint64 {
 	if x != nil {
 		return x.RestoreId
@@ -596,7 +613,7 @@ var File_internal_transport_peerpb_consensus_proto protoreflect.FileDescriptor
 
 const file_internal_transport_peerpb_consensus_proto_rawDesc = "" +
 	"\n" +
-	")internal/transport/peerpb/consensus.proto\x12\x10tidemark.peer.v1\x1a)internal/transport/peerpb/diagnosis.proto\x1a'internal/transport/peerpb/history.proto\"\x89\x0f\n" +
+	")internal/transport/peerpb/consensus.proto\x12\x10tidemark.peer.v1\x1a)internal/transport/peerpb/diagnosis.proto\x1a'internal/transport/peerpb/history.proto\"\xef\x0f\n" +
 	"\vVoterReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -654,7 +671,9 @@ const file_internal_transport_peerpb_consensus_proto_rawDesc = "" +
 	"\rhas_late_acks\x181 \x01(\bR\vhasLateAcks\x12.\n" +
 	"\x13lacks_history_space\x187 \x01(\bR\x11lacksHistorySpace\x12B\n" +
 	"\fheld_history\x185 \x01(\v2\x1f.tidemark.peer.v1.HistoryExtentR\vheldHistory\x12J\n" +
-	"\x10required_history\x186 \x01(\v2\x1f.tidemark.peer.v1.HistoryExtentR\x0frequiredHistory\x12\x1d\n" +
+	"\x10required_history\x186 \x01(\v2\x1f.tidemark.peer.v1.HistoryExtentR\x0frequiredHistory\x12*\n" +
+	"\x11lacks_old_history\x18= \x01(\bR\x0flacksOldHistory\x128\n" +
+	"\x18reports_history_coverage\x18> \x01(\bR\x16reportsHistoryCoverage\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18: \x01(\x06R\trestoreId\x129\n" +
 	"\tdiagnosis\x18< \x01(\v2\x1b.tidemark.peer.v1.DiagnosisR\tdiagnosisJ\x04\b8\x109J\x04\b9\x10:\"T\n" +

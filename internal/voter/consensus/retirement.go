@@ -50,7 +50,12 @@ func (s *peerSet) checkRetirement(isLeaving func(batch.Voter) bool) error {
 		return fmt.Errorf("%w: it is incomplete on %s, and tidemark status there gives the reason; wait, or pass --abandon-history to lose what is not copied",
 			ErrHistoryNotCopied, strings.Join(incompleteNames, ", "))
 	}
-	if names := listNames(voters, func(voter batch.Voter) bool { return isLeaving(voter) && s.hasUniqueHistory(voter, isLeaving) }); len(names) > 0 {
+	isHolder := func(voter batch.Voter) bool { return isLeaving(voter) && s.hasUniqueHistory(voter, isLeaving) }
+	if names := listNames(voters, func(voter batch.Voter) bool { return isHolder(voter) && s.isArchiveUnknown(voter) }); len(names) > 0 {
+		return fmt.Errorf("%w: they have dropped old changes, and the writer has no report of the archive of %s; start or upgrade any of these, "+
+			"or pass --abandon-history, which loses only the changes that no remaining voter has", ErrHistoryNotCopied, strings.Join(names, ", "))
+	}
+	if names := listNames(voters, isHolder); len(names) > 0 {
 		return fmt.Errorf("%w: none reaches as far back as %s; start any of these that is down, give a remaining voter as much disk space and the same [history] settings, "+
 			"or pass --abandon-history to lose the oldest part", ErrHistoryNotCopied, strings.Join(names, ", "))
 	}
@@ -58,13 +63,37 @@ func (s *peerSet) checkRetirement(isLeaving func(batch.Voter) bool) error {
 }
 
 // hasUniqueHistory reports whether holder's latest report, however old, has history that no other running voter covers.
-// The voters that isLeaving selects cover nothing.
+// Without a report, holder may have any change. The voters that isLeaving selects cover nothing.
 func (s *peerSet) hasUniqueHistory(holder batch.Voter, isLeaving func(batch.Voter) bool) bool {
-	required := s.findPeer(holder.Name).report.HistoryCoverage.Required
-	return required != coverage.Extent{} && !slices.ContainsFunc(s.getVoters(), func(voter batch.Voter) bool {
+	required, isUnknown := s.findPeer(holder.Name).report.HistoryCoverage.Required, s.isArchiveUnknown(holder)
+	if required == (coverage.Extent{}) && !isUnknown {
+		return false
+	}
+	var covering, remaining []coverage.Extent
+	for _, voter := range s.getVoters() {
 		p := s.findPeer(voter.Name)
-		return voter.Name != holder.Name && !isLeaving(voter) && s.isPresent(p) && !p.report.Failed && p.report.HistoryCoverage.Held.CoversExtent(required)
-	})
+		summary := p.report.HistoryCoverage
+		if voter.Name == holder.Name || !s.isPresent(p) || p.report.Failed || summary.IsUnknown {
+			continue
+		}
+		isCovering := isUnknown && !summary.LacksOldHistory || !isUnknown && summary.Held.CoversExtent(required)
+		switch {
+		case isCovering && !isLeaving(voter):
+			return false
+		case isCovering:
+			covering = append(covering, summary.Held)
+		case !isLeaving(voter):
+			remaining = append(remaining, summary.Held)
+		}
+	}
+	// A new voter does not know why earlier changes are gone, so it is also compared with the leaving voters that cover holder.
+	return !slices.ContainsFunc(remaining, func(held coverage.Extent) bool { return slices.ContainsFunc(covering, held.ContainsExtent) })
+}
+
+// isArchiveUnknown reports whether voter has had a disk, and has not described its archive since this voter started.
+func (s *peerSet) isArchiveUnknown(voter batch.Voter) bool {
+	report := &s.findPeer(voter.Name).report
+	return voter.Disk != 0 && (report.Name == "" || report.HistoryCoverage.IsUnknown)
 }
 
 // ListUniqueHistoryHolders returns the names of the voters whose disk could not be lost, with those that are leaving, without a loss of history.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/coverage"
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 func TestRemovalWaitsUntilEveryNewVoterHasTheHistory(t *testing.T) {
@@ -65,6 +66,70 @@ func TestVoterWithUniqueHistoryIsNotReplacedAfterItStops(t *testing.T) {
 	c.getMachine("B").SetArchiveState(newArchiveState(5000, 1000)) // C would have dropped its changes by now.
 	c.advanceTime(time.Second)
 	require.NoError(t, writer.CheckReplacement("C"))
+}
+
+// setArchiveStates sets state on each of names, and waits for their reports.
+func (c *testCluster) setArchiveStates(names string, state ArchiveState) {
+	for _, v := range c.getVoters(names) {
+		v.machine.SetArchiveState(state)
+	}
+	c.advanceTime(time.Second)
+}
+
+// newPartialArchiveState is newArchiveState for an archive that has dropped the changes through afterCursor.
+func newPartialArchiveState(afterCursor uint64, size int64) ArchiveState {
+	state := newArchiveState(afterCursor, size)
+	state.HistoryCoverage.LacksOldHistory = true
+	return state
+}
+
+func TestVoterThatStoppedBeforeTheWriterStartedIsReplacedOnlyBesideAWholeArchive(t *testing.T) {
+	c := newCluster(t, 5)
+	c.crashVoter("E")
+	for _, name := range []string{"B", "C", "D", "A"} {
+		c.restartProcesses(name)
+		c.advanceTime(5 * time.Second)
+	}
+	writer := c.waitForWriter("ABCD").machine
+	c.setArchiveStates("ABCD", newPartialArchiveState(20, 1000))
+	require.ErrorContains(t, writer.CheckReplacement("E"), "no report of the archive of E")
+	require.Equal(t, []string{"E"}, writer.ListUniqueHistoryHolders())
+
+	c.setArchiveStates("B", newArchiveState(1, 1000))
+	require.NoError(t, writer.CheckReplacement("E"))
+}
+
+var previousReleaseArchiveState = ArchiveState{HistoryCoverage: coverage.Summary{IsUnknown: true}}
+
+func TestVoterOfThePreviousReleaseIsReplacedOnlyBesideAWholeArchive(t *testing.T) {
+	c := newCluster(t, 3)
+	c.setArchiveStates("BC", previousReleaseArchiveState)
+	c.setArchiveStates("A", newPartialArchiveState(20, 1000))
+	require.ErrorContains(t, c.getMachine("A").CheckReplacement("C"), "no report of the archive of C")
+	c.setArchiveStates("A", newArchiveState(1, 1000))
+	require.NoError(t, c.getMachine("A").CheckReplacement("C"))
+}
+
+func TestFirstUpgradedVoterIsCoveredByVotersOfThePreviousRelease(t *testing.T) {
+	c := newCluster(t, 3)
+	c.setArchiveStates("BC", previousReleaseArchiveState)
+	c.setArchiveStates("A", newArchiveState(1, 500))
+	knownbug.ExpectFailure(t, "K1048", c.getMachine("A").CheckReplacement("A"), "none reaches as far back as A")
+}
+
+func TestNewVoterCoversAStoppedOneThroughALeavingOneThatHasSeenItsChangesExpire(t *testing.T) {
+	c := newGrowingCluster(t, "DEF")
+	c.setArchiveStates("ABC", newArchiveState(1, 500))
+	c.crashVoter("C")
+	expired := newPartialArchiveState(20, 100)
+	expired.HistoryCoverage.Held.MaxAge = expired.HistoryCoverage.Required.MaxAge
+	c.setArchiveStates("AB", expired)
+	c.setArchiveStates("DEF", newPartialArchiveState(21, 100))
+	require.NoError(t, c.setVoters("DEF"))
+	c.advanceTime(10 * time.Second)
+	require.Contains(t, c.getMachine("A").ListUniqueHistoryHolders(), "C")
+	c.setArchiveStates("D", newPartialArchiveState(20, 100))
+	c.waitForVoters("DEF")
 }
 
 func TestRepeatWithAbandonsHistoryCompletesTheRemoval(t *testing.T) {
