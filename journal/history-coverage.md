@@ -17,6 +17,9 @@ An archive covers another if it has that one's oldest change, or holds as much a
 An archive that is not full therefore gets no tolerance. A full one gets two files, which is 0.4% of 30 GiB and an eighth of an archive under 1 GiB. If the free space limits it, it gets at least an eighth.
 Equal archives are both full or both whole, so they cover each other at any rate of writes and with any lag.
 
+A leaving voter without a report is covered only by an archive that has dropped nothing ([K1044](bugs/K1044-K1045-voter-without-a-report-is-removed.md)).
+A remaining voter that has the oldest change of a running, leaving voter covers what that one covers ([K1047](bugs/K1047-dead-voter-blocks-its-removal.md)).
+
 The rule has four uses:
 
 | Use | Compares |
@@ -30,6 +33,7 @@ The rule has four uses:
 
 - **Cursors with a tolerance.** A leaving voter whose archive lags has older files than the others for as long as the load lasts. That is the voter which an operator replaces.
 - **Only the changes from before the command.** It ends after one turnover, but then also accepts voters whose archives are disabled.
+- **Assuming equal or default limits for a voter without a report.** The voter whose history is unique is the one whose limits differ.
 - **Comparing the limits.** A restarted voter can have the space and not the files.
 - **Failing readiness on every voter that lacks history.** A rolling change of `bytes`, or one enlarged volume, would block all later restarts. A new disk with lower settings is ready for the same reason: they are the operator's statement. The remark still names the last holder.
 
@@ -55,7 +59,7 @@ All voters shared two cores with other work. The last case first blocked, which 
 
 ## Limits
 
-- A voter of 0.4.0 reports no extents. Its removal gets only the check for pending copies, and it covers no other voter. A new disk is compared with its files.
-- Reports are kept in memory. A writer that has started after a voter went down knows nothing of that voter's archive.
+- A voter of 0.4.0 reports no extents. It covers no other voter ([K1048](bugs/K1048-first-upgraded-voter-cannot-be-removed.md)). A new disk is compared with its files.
+- Reports are kept in memory. A writer that has started after a voter went down knows nothing of that voter's archive. If the others have dropped any change, its removal needs `--abandon-history`, as does that of a voter of 0.4.0.
 - A dead voter's last report blocks its replacement if the others now hold less than it could, as when their free space has shrunk. That needs `--abandon-history`.
 - Sizes are compared in bytes, and files of the same changes differ a little among voters.

@@ -166,7 +166,7 @@ func buildTimeoutAdvice(view *peerpb.ListVotersResponse) string {
 		return "it is in the joint stage, which cannot be abandoned; make sure that a majority of the old voters and of the new voters run, and repeat the command to wait for it"
 	}
 	if slices.ContainsFunc(view.Voters, isLeavingWithUniqueHistory) && !slices.ContainsFunc(view.Voters, (*peerpb.VoterSlot).GetCopiesHistory) {
-		return "give a remaining voter as much disk space and the same [history] settings, add --abandon-history to lose the oldest history, or abandon the change with remove-voter or set-voters"
+		return "start or upgrade a leaving voter that is down or runs 0.4.0, give a remaining voter as much disk space and the same [history] settings, add --abandon-history to lose the oldest history, or abandon the change with remove-voter or set-voters"
 	}
 	if slices.ContainsFunc(view.Voters, hasIncompleteHistory) {
 		return "repeat the command to wait for the copy of the history, add --abandon-history to lose what is not copied, or abandon the change with remove-voter or set-voters"
