@@ -1,0 +1,112 @@
+package store_test
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
+	"github.com/dosmark/tidemark/internal/platform/vfs"
+	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
+)
+
+// sizeLimitedFS fails each write with ENOSPC that would raise the total size of the files above maxBytes.
+type sizeLimitedFS struct {
+	vfs.FS
+	fixture  *fixture
+	maxBytes int64
+}
+
+func (s *sizeLimitedFS) measureFreeBytes() int64 {
+	freeBytes := s.maxBytes
+	for _, path := range s.fixture.disk.ListFiles() {
+		file, err := s.FS.OpenFile(path, 0)
+		require.NoError(s.fixture.t, err)
+		size, err := file.GetSize()
+		require.NoError(s.fixture.t, err)
+		require.NoError(s.fixture.t, file.Close())
+		freeBytes -= size
+	}
+	return freeBytes
+}
+
+func (s *sizeLimitedFS) OpenFile(path string, mode vfs.Mode) (vfs.File, error) {
+	file, err := s.FS.OpenFile(path, mode)
+	if err != nil {
+		return nil, err
+	}
+	return &sizeLimitedFile{File: file, fs: s}, nil
+}
+
+type sizeLimitedFile struct {
+	vfs.File
+	fs *sizeLimitedFS
+}
+
+func (f *sizeLimitedFile) WriteAt(data []byte, offset int64) (int, error) {
+	size, err := f.GetSize()
+	if err != nil {
+		return 0, err
+	}
+	if offset+int64(len(data))-size > f.fs.measureFreeBytes() {
+		return 0, syscall.ENOSPC
+	}
+	return f.File.WriteAt(data, offset)
+}
+
+// checkRecoveryAfterOverwrites overwrites keys on a disk of three times their size, with one call of Maintain for
+// every appliesPerMaintain batches, until Apply refuses one. It returns an error unless maintenance then becomes idle,
+// after which the store must save the next batch.
+func checkRecoveryAfterOverwrites(t *testing.T, appliesPerMaintain int) error {
+	const keyCount, valueSize, overwriteCount, maxMaintainCount = 200, 10_000, 2000, 200
+	disk := &sizeLimitedFS{maxBytes: 3 * keyCount * valueSize}
+	f := newFixture(t, newModel(1), configureDiskUse, func(options *store.Options) {
+		disk.FS, options.FS = options.FS, disk
+		options.WorkerCount, options.MaxBacklogLength = 1, 2
+		options.GetSpareDiskSize = disk.measureFreeBytes
+	})
+	disk.fixture = f
+	journal, value := batchtest.NewJournal(), f.model.drawBytes(valueSize)
+	buildPut := func(keyIndex int) batch.Batch {
+		return journal.BuildBatch(batchtest.Write{Key: fmt.Sprint(keyIndex), Value: value})
+	}
+	for keyIndex := range keyCount {
+		require.NoError(t, f.Apply(buildPut(keyIndex)))
+		f.maintainUntilIdle()
+	}
+	nextBatch := buildPut(0)
+	for applyCount := 1; applyCount <= overwriteCount; applyCount++ {
+		if err := f.Apply(nextBatch); err != nil {
+			require.ErrorIs(t, err, syscall.ENOSPC)
+			require.Greater(t, appliesPerMaintain, 1, "Apply fails although maintenance keeps up")
+			break
+		}
+		nextBatch = buildPut(f.model.random.IntN(keyCount))
+		if applyCount%appliesPerMaintain == 0 {
+			f.maintainOnce()
+		}
+	}
+
+	var err error
+	for range maxMaintainCount {
+		f.clock.Advance(time.Minute)
+		var hasMore bool
+		if hasMore, err = f.Maintain(); err == nil && !hasMore {
+			require.NoError(t, f.Apply(nextBatch))
+			f.syncStore()
+			return nil
+		}
+	}
+	require.Error(t, err, "maintenance does not terminate")
+	return fmt.Errorf("with %d live bytes on a disk of %d, maintenance still fails after %d calls: %w", f.GetHead().LiveBytes, disk.maxBytes, maxMaintainCount, err)
+}
+
+func TestStoreRecoversAfterMaintenanceFallsBehind(t *testing.T) {
+	require.NoError(t, checkRecoveryAfterOverwrites(t, 1), "the disk suffices while maintenance keeps up")
+	knownbug.ExpectFailure(t, "K1073", checkRecoveryAfterOverwrites(t, 300), syscall.ENOSPC.Error())
+}
