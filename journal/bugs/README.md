@@ -603,3 +603,12 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1024](K1024-replay-costs-more-than-a-snapshot.md): on a narrow link, a replica replays 40 times the bytes of a snapshot
 - [K1026](K1026-joiner-outlasts-the-retention.md): under edits, a joiner whose copy outlasts the retention never completes (open)
 - [K1073](K1073-slow-voter-fills-its-disk.md): a voter whose compaction falls behind fills its disk, and does not recover
+- [K1046](K1046-cut-off-migration-prints-no-lag.md): `migrate-etcd` prints a lag of 0 while its node is cut off
+- [K1049](K1049-upgrade-ignores-evicted-nodes.md): with `max-staleness`, `admin upgrade` succeeds beside a silent node of an earlier release
+- [K1063](K1063-saved-apply-is-refused-by-another-release.md): in a rolling upgrade, a saved `apply` is reported as refused
+- [K1064](K1064-traefik-check-misreads-lists.md): the check of Traefik's certificates reads lists and stores differently from Traefik
+- [K1065](K1065-ignored-keys-refuse-every-apply.md): ignored keys refuse every `apply`, and no flag helps
+- [K1067, K1068](K1067-K1068-invalid-key-keeps-an-old-ttl.md): beside an invalid key, a file keeps the former TTL of its key
+- [K1069](K1069-short-ttls-fail-a-distant-agents-confirmations.md): behind a round trip of over 1 s, keys with a short TTL fail the confirmations of other keys
+- [K1070](K1070-stale-backup-skips-an-unknown-batch.md): `backup --allow-stale` skips a restarted node of an earlier release that is ahead
+- [K1071, K1072](K1071-K1072-clock-step-moves-an-expiry.md): a step of an agent's wall clock moves the end of a file
