@@ -612,3 +612,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1069](K1069-short-ttls-fail-a-distant-agents-confirmations.md): behind a round trip of over 1 s, keys with a short TTL fail the confirmations of other keys
 - [K1070](K1070-stale-backup-skips-an-unknown-batch.md): `backup --allow-stale` skips a restarted node of an earlier release that is ahead
 - [K1071, K1072](K1071-K1072-clock-step-moves-an-expiry.md): a step of an agent's wall clock moves the end of a file
+- [K1043](K1043-archive-with-a-hole-covers-a-whole-one.md): an archive that skips files covers one that has them
+- [K1044, K1045](K1044-K1045-voter-without-a-report-is-removed.md): a voter without a report is removed with the only old history
+- [K1047](K1047-dead-voter-blocks-its-removal.md): a dead voter blocks its own removal among equal archives
+- [K1048](K1048-first-upgraded-voter-cannot-be-removed.md): the first upgraded voter has "history that the others lack"
