@@ -80,13 +80,16 @@ func (s feedbackSet) measureCommonFeedDelay(now time.Duration) time.Duration {
 }
 
 // queueReceipt follows the ordering of submission. isInOpenBatch is false if all of its writes are in sealed batches.
-func (f *flowController) queueReceipt(submission *Submission, isInOpenBatch bool) {
+// It omits the writes for which needsValues is true, because a node releases the values of a write with a receipt (K1034).
+func (f *flowController) queueReceipt(submission *Submission, isInOpenBatch bool, needsValues func(*peerpb.ForwardedWrite) bool) {
 	receipt := Receipt{&peerpb.ForwardReceipt{Epoch: submission.Epoch, Session: submission.Session}, f.history.lastIndex, submission.receipts}
 	if isInOpenBatch {
 		receipt.index++
 	}
 	for _, write := range submission.Writes {
-		receipt.Sequences = append(receipt.Sequences, write.Sequence)
+		if !needsValues(write) {
+			receipt.Sequences = append(receipt.Sequences, write.Sequence)
+		}
 	}
 	f.receipts = append(f.receipts, receipt)
 }

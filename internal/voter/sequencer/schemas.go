@@ -58,6 +58,18 @@ func (e *executor) checkSchemas(write *peerpb.ForwardedWrite) error {
 	return nil
 }
 
+// MayNeedRevalidation reports whether checkSchemas would return errSchemaChanged for a put in any branch of write.
+// It depends on no record of write's outcome, so it also holds for a resent copy.
+func (s *Sequencer) MayNeedRevalidation(write *peerpb.ForwardedWrite) bool {
+	schemas := s.executor.schemas.GetSet(s.builder.GetCluster().State)
+	if schemas.IsEmpty() || write.SchemaVersion == schemas.GetVersion() || write.GetTransaction() == nil || validateWrite(write) != nil {
+		return false
+	}
+	return len(write.RejectedPuts) > 0 || slices.ContainsFunc(txn.ListOperations(write.GetTransaction()), func(operation *txn.Operation) bool {
+		return operation.Kind == txn.Kind_KIND_PUT && schemas.HasNewerSchema(operation.Key, write.SchemaVersion)
+	})
+}
+
 func findRejectedPuts(write *peerpb.ForwardedWrite) map[*txn.Operation]*peerpb.RejectedPut {
 	if len(write.RejectedPuts) == 0 {
 		return nil
