@@ -3,12 +3,31 @@ package forward
 import (
 	"time"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
-// valueRetention is how long a request with a receipt keeps its values. A change of the schemas within that time still lets its caller repeat it.
-const valueRetention = 500 * time.Millisecond
+const (
+	// valueRetention is how long a request with a receipt keeps its values.
+	valueRetention = 500 * time.Millisecond
+	// The requests with receipts stay within minReceiptWindowSize plus the bytes that the node has applied in about
+	// the last receiptWindowDuration. That bounds what its own writes add to its lag (K1033).
+	minReceiptWindowSize, receiptWindowDuration = 1 << 20, 3 * time.Second
+)
+
+// recordAppliedSize adds the uncompressed size of saved to the receipt window.
+func (s *Session) recordAppliedSize(saved batch.Batch, now time.Duration) {
+	size := 0
+	for entry := range saved.GetEntries() {
+		size += minElementSize
+		for mutation := range entry.GetMutations() {
+			size += len(mutation.Key) + mutation.Value.Size
+		}
+	}
+	s.receiptWindow.AdvanceTime(now)
+	s.receiptWindow.RecordCompleted(size)
+}
 
 // ObserveReceipt takes the requests of receipt out of their windows, whose latency then excludes this node's own lag (K869).
 // Their results still come from the journal.
@@ -24,8 +43,10 @@ func (s *Session) ObserveReceipt(receipt *peerpb.ForwardReceipt, now time.Durati
 }
 
 // applyReceipt holds the receipt back while the node lacks a feed. It could answer no further writes, so its windows must fill.
+// It does the same while the receipt window is full. Later receipts then wait too, so that the send windows measure that delay.
 func (s *Session) applyReceipt(pending *pendingRequest, now time.Duration) {
-	pending.hasHeldReceipt = s.lacksFeed(now)
+	s.isReceiptWindowFull = s.isReceiptWindowFull || s.receiptSize >= s.receiptWindow.GetSize()
+	pending.hasHeldReceipt = !pending.hasReceipt && (s.lacksFeed(now) || s.isReceiptWindowFull)
 	if pending.hasHeldReceipt || !pending.isInFlight || pending.mayBeDeferred {
 		return
 	}
@@ -34,10 +55,13 @@ func (s *Session) applyReceipt(pending *pendingRequest, now time.Duration) {
 	window.setInFlight(pending, false)
 	s.addPendingSize(pending, -pending.size)
 	pending.hasReceipt = true
+	s.receiptSize += pending.size
 }
 
 // applyHeldReceipts follows the first batch after lacksFeed. After a partition, the stream to the writer can open before the feed does.
+// It also follows each Tick while isReceiptWindowFull.
 func (s *Session) applyHeldReceipts(now time.Duration) {
+	s.isReceiptWindowFull = false
 	s.visitRequests(func(pending *pendingRequest) {
 		if pending.hasHeldReceipt {
 			s.applyReceipt(pending, now)
@@ -52,6 +76,7 @@ func (s *Session) discardReceipt(pending *pendingRequest) {
 	pending.hasHeldReceipt = false
 	if pending.hasReceipt {
 		pending.hasReceipt = false
+		s.receiptSize -= pending.size
 		s.addPendingSize(pending, pending.size)
 	}
 }

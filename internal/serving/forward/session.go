@@ -67,6 +67,10 @@ type Session struct {
 	windows   [writeClassCount]sendWindow
 	path      pathState
 	overload  overloadDetector
+	// receiptSize counts the requests with hasReceipt, and receiptWindow bounds it.
+	receiptSize         int
+	receiptWindow       admission.Window
+	isReceiptWindowFull bool
 
 	completions []Completion
 	// closeCounts holds the number of pending requests with isClosing for each ID.
@@ -135,6 +139,7 @@ func NewSession(id uint64) *Session {
 	return &Session{
 		id: id, firstSequence: 1, pendingSizes: map[sizeAccount]int{}, closeCounts: map[scopedRequestID]int{},
 		windows: [...]sendWindow{{size: initialWindowSize}, {size: initialWindowSize}, {size: initialWindowSize}}, path: newPathState(),
+		receiptWindow: admission.Window{MinSize: minReceiptWindowSize, Duration: receiptWindowDuration},
 	}
 }
 
@@ -298,6 +303,7 @@ func (s *Session) ObserveBatch(saved batch.Batch, now time.Duration) {
 		s.windows[liveClass].startProbe()
 		s.windows[bulkClass].startProbe()
 	}
+	s.recordAppliedSize(saved, now)
 	if lackedFeed {
 		s.applyHeldReceipts(now)
 	}
@@ -399,6 +405,9 @@ func (s *Session) Tick(now time.Duration) {
 			s.enqueueRequest(pending)
 		}
 	})
+	if s.isReceiptWindowFull { // This comes last, because lacksConnection needs the send windows to be still full.
+		s.applyHeldReceipts(now)
+	}
 }
 
 // lacksConnection reports whether the queue of class has not moved for SendTimeout. A node that is
@@ -500,7 +509,9 @@ func (s *Session) completeRequest(pending *pendingRequest, result Result) {
 		}
 	}
 	s.windows[pending.class].setInFlight(pending, false)
-	if !pending.hasReceipt {
+	if pending.hasReceipt {
+		s.receiptSize -= pending.size
+	} else {
 		s.addPendingSize(pending, -pending.size)
 	}
 	s.window[pending.write.Sequence-s.firstSequence] = nil

@@ -134,3 +134,15 @@ func TestWithheldReceiptsBlockNoWindowForTheWholeLag(t *testing.T) {
 	c.runFor(2 * time.Second)
 	require.Equal(t, refusedCount, clients[1].refusedCount)
 }
+
+// K1033. The other nodes' writes take half of the node's feed, and its own would take 85%. startOpenClient accepts no unknown outcome.
+func TestOwnWritesKeepTheLagOfANodeBelowTheResultTimeout(t *testing.T) {
+	const feedRate = 2e6
+	c := startLoadCluster(t, gigabitRate)
+	c.gateways[3].link.rate = feedRate
+	c.startOpenClient(c.gateways[1], "current", recordSize, 0.5*feedRate)
+	c.runFor(3 * time.Second)
+	clients := openClients{c.startOpenClient(c.gateways[3], "lagging", recordSize, 0.85*feedRate)}
+	c.runFor(40 * time.Second)
+	require.Greater(t, c.measureClients(clients, 30*time.Second).savedRate, 0.4*feedRate)
+}
