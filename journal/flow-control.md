@@ -281,6 +281,7 @@ All but the last were rejected on paper.
 | **Receipts for a node whose lag is its own** | Chosen. Only the writer can compare the nodes, and each request already names its node's applied index |
 
 The common delay is the one that the nodes with a third of the forwarded bytes stay within. A node gets receipts beyond twice that, plus 30 ms. A node that writes alone is its own reference, and gets none.
+That comparison cannot tell whose writes cause the lag, so the node also bounds the bytes that have receipts ([K1033](bugs/K1033-own-writes-exceed-the-result-timeout.md)).
 
 | At 307 MB/s in simulation, with links of 1.25 times that | Refused in 4 s, without receipts | With them |
 |---|---|---|

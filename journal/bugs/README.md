@@ -616,3 +616,6 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1044, K1045](K1044-K1045-voter-without-a-report-is-removed.md): a voter without a report is removed with the only old history
 - [K1047](K1047-dead-voter-blocks-its-removal.md): a dead voter blocks its own removal among equal archives
 - [K1048](K1048-first-upgraded-voter-cannot-be-removed.md): the first upgraded voter has "history that the others lack"
+- [K1033](K1033-own-writes-exceed-the-result-timeout.md): receipts let a node's own writes delay it beyond the result timeout
+- [K1034](K1034-schema-change-refuses-writes-of-a-lagging-node.md): a schema change refuses valid writes through a node that is behind
+- [K1035](K1035-lag-turns-edits-into-whole-values.md): one burst can leave a relay behind for as long as its clients edit hot keys (open)
