@@ -58,6 +58,7 @@ We assumed that deltas are always the fewer bytes, which is false for a few busy
 - **A short disk** deletes the oldest files, retained or not, until 32 segments are spare: four archive files, or the store's whole backlog. The check precedes each file, each flush of the store and each step of a task.
   The first rule shrank only the trimmed part, and only once the reserve was used, which was too late ([K1023 and K1025](bugs/K1023-K1025-delta-files-fill-the-disk.md)).
   A limit of half of the spare space would leave a voter with 25 GB too few deltas, by our computation. The limit on garbage does not count the files as spare, so they displace garbage down to a fifth of the data.
+- **A batch that is trimmed during its read** is looked up in the log again. Without that, a heartbeat at a moving trim point ended a replay with a snapshot, which failed a test once under the race detector.
 - **The archive** reads the same log, so one that lags now stores deltas too.
 
 ## Does the subscriber have every base?

@@ -140,6 +140,11 @@ func (s *Server) ReadGroup(first uint64, acceptsDeltas bool) (*peerpb.BatchGroup
 	}
 	batches, err := s.Reader.ReadSubscribedBatches(first-1, maxGroupSize)
 	if errors.Is(err, store.ErrTrimmed) {
+		// A batch without deltas comes from the delta log only once it is trimmed, which can have happened during this call.
+		if data := findDeltas(); data != nil {
+			group.Batches = append(group.Batches, data)
+			return group, nil
+		}
 		return nil, status.Error(codes.OutOfRange, err.Error())
 	}
 	for _, saved := range batches {
