@@ -222,10 +222,7 @@ func (a *Agent) reportActivation(mirror *client.Mirror) {
 	if a.files != nil {
 		activation = delivery.MergeActivations(activation, a.files.GetActivation())
 	}
-	if key := a.snapshot.WithheldKey; key != "" {
-		activation.Position, activation.RejectedPosition = client.MirrorPosition{}, a.snapshot.Position
-		activation.Problem = fmt.Sprintf("key %.100q is not delivered, because its TTL may have passed; %s", key, delivery.SuspensionAdvice)
-	}
+	activation = a.snapshot.LimitActivation(activation, time.Now())
 	mirror.ReportActivation(activation)
 	previous := a.progress.Swap(&progress{activation, a.snapshot.Position, a.snapshot.Records.Count})
 	if isRejected := activation.RejectedPosition.Cursor != 0; isRejected && activation.Problem != previous.Problem {

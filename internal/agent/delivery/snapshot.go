@@ -13,6 +13,10 @@ import (
 // SuspensionAdvice ends the problems that an unknown TTL causes.
 const SuspensionAdvice = "if tidemark status says that TTLs are suspended, run tidemark admin resume-ttls"
 
+// withholdingTimeout is how long confirmations wait for a withheld key before they fail.
+// Behind a long round trip, the end of a short TTL is unknown for about that round trip, without any suspension.
+const withholdingTimeout = 5 * time.Second
+
 // Snapshot is the state of an agent's prefixes at one position, without the keys whose TTL has passed. It is immutable.
 type Snapshot struct {
 	Position client.MirrorPosition
@@ -31,6 +35,8 @@ type Snapshot struct {
 	HasUnknownTTL bool
 	// WithheldKey, if set, is such a key whose value Records may lack although it may exist. No consumer can then be known to have activated Position.
 	WithheldKey string
+	// oldestWithholding is that of WithheldKey. No other withheld key has an earlier one.
+	oldestWithholding withholding
 	// IsRegistered is true once the records have reached the registration of this process. No earlier process can then have delivered newer ones.
 	IsRegistered bool
 }
@@ -108,11 +114,28 @@ func MergeActivations(a, b client.Activation) client.Activation {
 	return merged
 }
 
+// LimitActivation returns activation without the positions whose changes s withholds.
+// It rejects s at once if no position of this cluster precedes them, and otherwise after withholdingTimeout.
+func (s *Snapshot) LimitActivation(activation client.Activation, now time.Time) client.Activation {
+	if s.WithheldKey == "" {
+		return activation
+	}
+	start := s.oldestWithholding
+	if start.previousPosition.Index != 0 && now.Sub(start.startTime) < withholdingTimeout {
+		return MergeActivations(activation, client.Activation{Position: start.previousPosition})
+	}
+	activation.Position, activation.RejectedPosition = client.MirrorPosition{}, s.Position
+	activation.Problem = fmt.Sprintf("key %.100q is not delivered, because its TTL may have passed; %s", s.WithheldKey, SuspensionAdvice)
+	return activation
+}
+
 // GetPositionOf returns the latest position that is known to have the records of an earlier snapshot, which may be nil.
 func (s *Snapshot) GetPositionOf(earlier *Snapshot) client.MirrorPosition {
 	switch {
-	case earlier == nil || earlier.WithheldKey != "":
+	case earlier == nil:
 		return client.MirrorPosition{}
+	case earlier.WithheldKey != "":
+		return earlier.oldestWithholding.previousPosition
 	case earlier.Generation == s.Generation:
 		return s.Position
 	default:

@@ -33,8 +33,17 @@ type Tracker struct {
 	// retainedExpiryTimes holds, for a withheld key, the expiry time that the consumers' record of it had in expiryTimes.
 	// Unlike TTLDeadline, it is on the monotonic clock.
 	retainedExpiryTimes map[string]time.Time
+	// withholdings has an entry for each withheld key. A further put of the key keeps that entry.
+	withholdings map[string]withholding
 	// omittedKeys, in order, are those that are withheld, or whose TTL has passed on this process's clock while the mirror cannot tell. A later view decides about them again.
 	omittedKeys []string
+}
+
+// withholding is the start of the period in which a key has been withheld.
+type withholding struct {
+	// previousPosition is that of the last view before it, or zero if it began with the first view of a cluster.
+	previousPosition client.MirrorPosition
+	startTime        time.Time
 }
 
 // ttlSource is the part of a client.View that applyEvents needs.
@@ -70,12 +79,18 @@ func (t *Tracker) applyEvents(view ttlSource, events []client.Event, isFirstView
 	previous := *t
 	if isFirstView {
 		t.records, t.expiryTimes, t.isWithheld = recordset.Set{}, map[string]time.Time{}, map[string]bool{}
-		t.retainedExpiryTimes = map[string]time.Time{}
+		t.retainedExpiryTimes, t.withholdings = map[string]time.Time{}, map[string]withholding{}
+		t.snapshot.Position = client.MirrorPosition{}
 	}
 	isChanged, builder := isFirstView || len(events) > 0, recordset.NewBuilder(t.records)
 	expiryDeadlines := map[string]int64{}
 	for _, event := range events {
 		deliveredExpiry := previous.getDeliveredExpiry(event.Key)
+		start, wasWithheld := t.withholdings[event.Key]
+		if !wasWithheld {
+			start = withholding{previousPosition: t.snapshot.Position, startTime: now}
+		}
+		delete(t.withholdings, event.Key)
 		delete(t.retainedExpiryTimes, event.Key)
 		delete(t.expiryTimes, event.Key)
 		delete(t.isWithheld, event.Key)
@@ -96,6 +111,9 @@ func (t *Tracker) applyEvents(view ttlSource, events []client.Event, isFirstView
 		} else if remainingTTL > 0 {
 			record.TTLDeadline = now.Add(remainingTTL).UnixMilli()
 			t.scheduleExpiry(event.Key, now.Add(remainingTTL))
+		}
+		if t.isWithheld[event.Key] {
+			t.withholdings[event.Key] = start
 		}
 		builder.PutRecord(record)
 	}
@@ -221,9 +239,12 @@ func (t *Tracker) startGeneration(omittedKeys []string, expiryDeadlines map[stri
 	}
 	t.snapshot.Records, t.snapshot.ExpiryDeadlines, t.omittedKeys = builder.Build(), expiryDeadlines, omittedKeys
 	t.snapshot.Generation++
-	t.snapshot.WithheldKey = ""
-	if index := slices.IndexFunc(omittedKeys, func(key string) bool { return t.isWithheld[key] }); index >= 0 {
-		t.snapshot.WithheldKey = omittedKeys[index]
+	t.snapshot.WithheldKey, t.snapshot.oldestWithholding = "", withholding{}
+	for _, key := range omittedKeys {
+		start, isWithheld := t.withholdings[key]
+		if isWithheld && (t.snapshot.WithheldKey == "" || start.previousPosition.Index < t.snapshot.oldestWithholding.previousPosition.Index) {
+			t.snapshot.WithheldKey, t.snapshot.oldestWithholding = key, start
+		}
 	}
 }
 
@@ -250,6 +271,7 @@ func (t *Tracker) takeExpiredKeys(view ttlSource, now time.Time) (keys []string,
 		if err == nil {
 			delete(t.isWithheld, key)
 			delete(t.retainedExpiryTimes, key)
+			delete(t.withholdings, key)
 		}
 		if err == nil && !exists {
 			keys = append(keys, key)

@@ -47,6 +47,7 @@ func applyFirstView(tracker *Tracker, view fakeView, events ...client.Event) {
 func TestRestoreNeitherReturnsAnEndedKeyNorExtendsATTL(t *testing.T) {
 	var tracker Tracker
 	applyFirstView(&tracker, fakeView{"running": time.Minute}, newPut("running", "", 1))
+	tracker.snapshot.Records.GetRecord("running").TTLDeadline += time.Hour.Milliseconds() // The expiry must come from the monotonic clock.
 	applyFirstView(&tracker, nil, newPut("ended", "", 1), newPut("running", "", 1))
 	require.Nil(t, tracker.snapshot.Records.GetRecord("ended"))
 	require.Equal(t, []string{"ended"}, tracker.omittedKeys)
@@ -55,18 +56,55 @@ func TestRestoreNeitherReturnsAnEndedKeyNorExtendsATTL(t *testing.T) {
 	require.Equal(t, startTime.Add(time.Minute), nextExpiry)
 }
 
-// Behind a long round trip, the view cannot tell the TTL of a key that was put just now.
+// K1069. Behind a long round trip, the view cannot tell the TTL of a key that was put just now.
 func TestWithheldKeyLeavesEarlierWritesConfirmed(t *testing.T) {
 	var tracker Tracker
-	applyFirstView(&tracker, fakeView{"policy": 0}, newPut("policy", "", 1))
-	tracker.applyEvents(fakeView{"policy": 0}, []client.Event{newPut("session", "", 2)}, false, startTime)
-	tracker.snapshot.Position = client.MirrorPosition{ClusterID: "cluster", Cursor: 2}
-	require.NotNil(t, tracker.snapshot.Records.GetRecord("policy"))
-	var err error
-	if tracker.snapshot.GetPositionOf(&tracker.snapshot).Cursor < 1 {
-		err = errors.New("the activated position is before cursor 1")
+	newPosition := func(index uint64) client.MirrorPosition {
+		return client.MirrorPosition{ClusterID: "cluster", Index: index, Cursor: index}
 	}
-	knownbug.ExpectFailure(t, "K1069", err, "before cursor 1")
+	applyPut := func(view fakeView, key string, index uint64, isFirstView bool) {
+		tracker.applyEvents(view, []client.Event{newPut(key, "", index)}, isFirstView, startTime)
+		tracker.snapshot.Position = newPosition(index)
+	}
+	getActivation := func(elapsed time.Duration) client.Activation {
+		return tracker.snapshot.LimitActivation(client.Activation{Position: tracker.snapshot.Position}, startTime.Add(elapsed))
+	}
+	applyPut(fakeView{"policy": 0}, "policy", 1, true)
+	for index, key := range []string{"second", "first", "second"} {
+		applyPut(nil, key, uint64(index+2), false)
+		require.Equal(t, newPosition(1), tracker.snapshot.GetPositionOf(&tracker.snapshot))
+		require.Equal(t, client.Activation{Position: newPosition(1)}, getActivation(0))
+	}
+	tracker.applyEvents(fakeView{"second": expired}, nil, false, startTime)
+	require.Equal(t, client.Activation{Position: newPosition(2)}, getActivation(0))
+	rejection := getActivation(withholdingTimeout)
+	require.Zero(t, rejection.Position)
+	require.Equal(t, newPosition(4), rejection.RejectedPosition)
+	require.Contains(t, rejection.Problem, `"first" is not delivered`)
+
+	applyPut(nil, "first", 5, true) // A restore.
+	require.Zero(t, tracker.snapshot.GetPositionOf(&tracker.snapshot))
+	require.Zero(t, getActivation(0).Position)
+	require.Equal(t, newPosition(5), getActivation(0).RejectedPosition)
+	applyPut(fakeView{"first": time.Hour}, "first", 6, false)
+	require.Equal(t, client.Activation{Position: newPosition(6)}, getActivation(withholdingTimeout))
+}
+
+// Each put replaces the record before a view has shown its TTL.
+func TestContinuouslyPutKeyFailsNoConfirmation(t *testing.T) {
+	var tracker Tracker
+	applyFirstView(&tracker, fakeView{"policy": 0}, newPut("policy", "", 1))
+	now := startTime
+	for index := uint64(1); now.Sub(startTime) <= withholdingTimeout; index++ {
+		now = now.Add(time.Second)
+		tracker.snapshot.Position = client.MirrorPosition{ClusterID: "cluster", Index: index, Cursor: index}
+		tracker.applyEvents(fakeView{"policy": 0}, []client.Event{newPut("heartbeat", "", index+1)}, false, now)
+	}
+	var err error
+	if activation := tracker.snapshot.LimitActivation(client.Activation{Position: tracker.snapshot.Position}, now); activation.Problem != "" {
+		err = errors.New(activation.Problem)
+	}
+	knownbug.ExpectFailure(t, "K1069", err, "is not delivered")
 }
 
 // K1071 and K1072. After a step of the wall clock, TTLDeadline differs from the expiry time by that step.
