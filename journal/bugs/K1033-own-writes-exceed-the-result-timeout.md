@@ -11,4 +11,7 @@ A limit on the delay was rejected on paper: that loop sends 20 s of the link bef
 
 **Cost.** A node whose writes are a share `s` of the journal forwards at its full rate only up to a lag of about 3 s / `s`, which is 18 s for a sixth. A saved write through a saturated node takes about 11 s.
 
+**What remains.** Three runs of the closed loop shared saturated cores. One had 129 unknown writes, and one had 809 refused as `unavailable` in its first 5 s. Neither was traced.
+With a handover every 8 s, a lagging node refused 529 and 1,059 writes as `overloaded` in two runs, against 352 in one run without this bound.
+
 **Test.** `sim.TestOwnWritesKeepTheLagOfANodeBelowTheResultTimeout`.
