@@ -8,7 +8,7 @@ The smallest cluster that does has a machine for each of six voters, six relays 
 
 ## Method
 
-[`experiments/full-size`](../experiments/full-size/README.md) has the scripts. Voters (2+2+2) have 8 cores and 32 GB, relays and joiners 4 cores and 16 GB, and generators 6 cores. Each region has one relay, which takes all of its clients.
+[`experiments/full-size`](../experiments/full-size/README.md) has the scripts. Voters (2+2+2) have 8 cores and 32 GB, joiners 4 cores and 16 GB, and generators 6 cores. Relays are like joiners in the first two clusters, and like voters in the third. Each region has one relay, which takes all of its clients.
 The regions have their round trips and 0.1% loss, TLS is on, and the MTU is 60,000. Each disk has 25 GB free, so `history.bytes` is 1.5 GB, and stores compact early.
 Each generator sends Edits with Zipf(0.99) to 500,000 keys of its own through all six regions. It checks every reply, every event of one key in 36, and random reads.
 
@@ -37,3 +37,70 @@ One run. It could not hold the peak, so its joins and faults ran at 6,000 edits/
 
 The machines mostly waited: no node used more than two thirds of its cores. So the changes are to how they coordinate.
 Once compaction was steady, a relay also wrote 15 to 25 KB and read 10 to 30 KB for each edit, which the peak would turn into 300 to 500 MB/s each way.
+
+## The changes
+
+Each entry has its own gain, measured on one machine: [parallel decoding](apply-pipeline.md), [the delta log](delta-log.md), [a joiner's deltas](joiner-deltas.md), [bulk writes](disk-queue.md), [cold bases](bugs/K874-cold-page-cache-slows-edits.md) and [flow control](flow-control.md).
+On separate machines they were measured only together.
+
+## After, with relays of 4 cores: dc3021f2
+
+This cluster's hosts were the worst of the three: four of six voters lacked 2 to 4 cores throughout. Its import took 660 s, and had to be repeated for one generator.
+
+- It saved 14,000 edits/s from the first seconds, where 3896344 saved 1,500, and **no more afterwards**. The relays were the limit: 2.8 of 4 cores on a quiet host, and a lag of 1 to 3 s.
+- An edit cost a relay 140 µs: decoding 39, of which LZ4 is 17; taking its sixth of the writes 34; the flush through the page cache 20; prefetching 6; checkpoints 6. The tunnel took another 50.
+- After a pause of 20 s, relays on quiet hosts **applied 24,000 to 29,000 edits/s**, against the target of 45,000. On this project's own machine, before compaction begins, they reach [45,000 and more](apply-pipeline.md).
+- **A wrong guess:** a trace showed one of four processors held by system calls, and runnable goroutines 77% of the time. But `GOMAXPROCS=8` applied 27,700/s, beside 29,400 with 4.
+
+## After, with relays of 8 cores: 6848bb61
+
+One run of each phase. The import is of 9f434a68. At 200 writes/s the worst replica had a p50 of 12 ms, and the four generators measured a p99 of 24 to 99.
+Its hosts were quieter than the first cluster's, so **the difference between the two tables overstates the gain**. The next section compares on equal terms.
+
+| Phase | Took; limit | Half, 90%, last | Computing | Sending | On disk | Waiting for | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| Import | 268 s; 250 | Generators, in two overlapping pairs: 161, 169, 169 s each | Writer 2.6 of 8 cores, followers 1.6, relays 1.1 | **Writer 187 MB/s, all of its tunnel** | 17% | The quorum, 164 ms instead of 80. Pacing for a slow region, 19% | All were alike. Nothing was changed for imports |
+| Steady edits, 60 s | 20,000 saved/s, and none refused; 20,000 | Visible, in the worst region: p50 52-127 ms and p99 143-259 in each 10 s | Writer 4.9, followers 3.1, relays 3.3 | Writer 64 MB/s | **Voters 405-456 MB/s, busy 66-92%** | The quorum, 109 ms instead of 80, behind followers' syncs of 2-14 ms | A follower with 2.4 cores withheld and a full queue of its disk |
+| **T23:** the same for 600 s, with three joins at all times | 19,243 saved/s, and 3.6% refused; 20,000 and none | Relays: p50 100-162 ms, p99 1.3 s. Joiners: p99 0.7-2.4 s, and one 47-75 s | Writer 4.7, followers 3.3, relays 3.4 | Writer 54 MB/s | Voters 420-430 MB/s, busy 67-76% | The quorum, 139 ms. The archives' throttle and the writer's window, 4% each | Two voters lacked 3 to 5 cores and fell behind for good, after 1 and 3 minutes, so the quorum needed all other four. 77% of the refusals came in the 4 minutes after that |
+| Its nine complete joins | 100-320 s; 37 | Serve: 6, 10, 10 s. Complete: 142, 323, 323 s | Joiner 2.1-2.3 of 4, source 3.6 | Source 80-110 MB/s | Joiner 190-215 MB/s, busy 40% | The source, which delays a copy while its own batches are late | The last had 2 cores withheld, fell a minute behind, and needed a second snapshot |
+| Recovery, at 15,000/s | A relay paused for 30 s: 11 s; 15. A region cut off for 60 s: 29 s; 30 | The region's relay and voter: 27, 29, 29 s | 3.5-3.7 | 14-50 MB/s in | Voter 418 MB/s, busy 76% | Its processors and its disk | Both ended together. The load was 12,500/s meanwhile, because their own clients could not write |
+
+No answer was wrong in any run, and no read-back missed a saved write.
+
+**T24 at 15,000 edits/s,** with the faults overlapping in one run of 350 s:
+
+| Fault | Result | Target |
+|---|---|---|
+| A relay is paused for 30 s | Current after 11 s. The other regions had 15,810 writes refused, nearly all while it caught up | Met; missed |
+| A voter is wiped | Admitted after 127 s, without help | Met |
+| The writer is killed while that voter still copies | The slowest saved write took 2.6 s. For 30 s, 18% were refused. It was live again 28 s after its start | Missed |
+| eu-west is cut off for 60 s | Current after 29 s. Its first write was answered after 24 s. The other regions had 4,105 refused | Met; missed (5 s); missed |
+
+## Beside the previous release
+
+The third cluster ran both builds alternately on the same data, with 20,000 edits/s offered for 30 s and no joins. Each run followed a restart, which leaves the page cache warm.
+
+| | bde1430 | 6848bb61 |
+|---|---|---|
+| Saved/s | 15,091, 19,908, 18,446 | 19,898, 19,983, 19,885 |
+| Refused | 151,007, 2,203, 46,006 | 974, 0, 0 |
+| Worst replica's p50, ms | 917, 70, 252 | 74, 56, 40 |
+| Its p99, ms | 1,723, 495, 928 | **1,763**, 216, 470 |
+
+So with relays of 8 cores and quiet hosts, bde1430 comes near the peak for half a minute too. It was not run there with a cold cache, joins or faults, where the first table's build collapsed.
+
+## More load
+
+At 25,000 and 30,000 edits/s offered, with four working voters, 5 s intervals saved 13,700 to 28,400, and the mean of the last 18 s was 22,300. The excess was refused, and nothing crashed.
+The followers' disks were the limit, at 400 to 490 MB/s and busy up to 88%: the quorum took 190 ms.
+
+**What broke was a slow voter.** It kept applying while its compaction and its archive fell behind, filled its disk, and needed a wipe ([K1073](bugs/K1073-slow-voter-fills-its-disk.md)).
+
+## What stands in the way
+
+1. **Every node stores a whole value for each edit.** A voter writes 22 KB for an edit of 550 bytes: about 6 to its log, 6 to its store, and the rest for the archive, compaction, deltas and checkpoints.
+   At the peak that is 430 MB/s on the disk that also takes the log's syncs, and those syncs are the latency. A relay pays 9 KB and 60 µs, so one of 4 cores has no slack.
+   [Deltas by reference](patched-values.md#deltas-by-reference-were-not-built) would cut both to about a quarter. They need a format version, and were not built.
+2. **Without slack, a noisy host removes a node.** A machine that loses half of its cores cannot follow the peak. Two such voters leave a quorum in which every stall counts.
+3. **A node answers a write only once it has applied it,** so a returning region waits for its whole backlog.
+4. **A join takes four times its limit,** because the copy yields to the journal on both machines.

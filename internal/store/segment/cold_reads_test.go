@@ -54,6 +54,16 @@ func TestScatteredColdReadsLoadOneSegmentAtATime(t *testing.T) {
 	}
 }
 
+func TestEditsEndTheLoadsAfterFewReads(t *testing.T) {
+	directory := openEmptyDirectory(t)
+	directory.warmer.isHeavy.Store(true)
+	directory.warmer.coldReadCount.Store(heavyColdReadRate)
+	directory.warmer.editCount.Store(minEditRate)
+	directory.WarmSegments(time.Second)
+	readFirstValue(t, createColdSegment(t, directory, 1), warmThreshold/heavyReadCost)
+	require.False(t, directory.WarmSegments(time.Second), "a segment was loaded")
+}
+
 // countingFS counts the calls of OpenFile, and the files that are open.
 type countingFS struct {
 	vfs.FS
