@@ -45,7 +45,7 @@ On separate machines they were measured only together.
 
 ## After, with relays of 4 cores: dc3021f2
 
-This cluster's hosts were the worst of the three: four of six voters lacked 2 to 4 cores throughout. Its import took 660 s, and had to be repeated for one generator.
+This cluster's hosts were the worst of the three: two voters lacked 4 cores throughout, and two others up to 3. Its import took 660 s, and had to be repeated for one generator.
 
 - It saved 14,000 edits/s from the first seconds, where 3896344 saved 1,500, and **no more afterwards**. The relays were the limit: 2.8 of 4 cores on a quiet host, and a lag of 1 to 3 s.
 - An edit cost a relay 140 µs: decoding 39, of which LZ4 is 17; taking its sixth of the writes 34; the flush through the page cache 20; prefetching 6; checkpoints 6. The tunnel took another 50.
@@ -61,8 +61,8 @@ Its hosts were quieter than the first cluster's, so **the difference between the
 |---|---|---|---|---|---|---|---|
 | Import | 268 s; 250 | Generators, in two overlapping pairs: 161, 169, 169 s each | Writer 2.6 of 8 cores, followers 1.6, relays 1.1 | **Writer 187 MB/s, all of its tunnel** | 17% | The quorum, 164 ms instead of 80. Pacing for a slow region, 19% | All were alike. Nothing was changed for imports |
 | Steady edits, 60 s | 20,000 saved/s, and none refused; 20,000 | Visible, in the worst region: p50 52-127 ms and p99 143-259 in each 10 s | Writer 4.9, followers 3.1, relays 3.3 | Writer 64 MB/s | **Voters 405-456 MB/s, busy 66-92%** | The quorum, 109 ms instead of 80, behind followers' syncs of 2-14 ms | A follower with 2.4 cores withheld and a full queue of its disk |
-| **T23:** the same for 600 s, with three joins at all times | 19,243 saved/s, and 3.6% refused; 20,000 and none | Relays: p50 100-162 ms, p99 1.3 s. Joiners: p99 0.7-2.4 s, and one 47-75 s | Writer 4.7, followers 3.3, relays 3.4 | Writer 54 MB/s | Voters 420-430 MB/s, busy 67-76% | The quorum, 139 ms. The archives' throttle and the writer's window, 4% each | Two voters lacked 3 to 5 cores and fell behind for good, after 1 and 3 minutes, so the quorum needed all other four. 77% of the refusals came in the 4 minutes after that |
-| Its nine complete joins | 100-320 s; 37 | Serve: 6, 10, 10 s. Complete: 142, 323, 323 s | Joiner 2.1-2.3 of 4, source 3.6 | Source 80-110 MB/s | Joiner 190-215 MB/s, busy 40% | The source, which delays a copy while its own batches are late | The last had 2 cores withheld, fell a minute behind, and needed a second snapshot |
+| **T23:** the same for 600 s, with three joins at all times | 19,243 saved/s, and 3.6% refused; 20,000 and none | Relays: p50 100-162 ms, p99 1.3 s. Joiners: p99 0.7-2.4 s, and one 47-75 s | Writer 4.7, followers 3.3, relays 3.4 | Writer 54 MB/s | Voters 420-430 MB/s, busy 67-76% | The quorum, 139 ms. The archives' throttle and the writer's window, 4% each | Two voters lacked 3 to 5 cores and fell behind for good, after 1 and 3 minutes, so the quorum needed all other four. 89% of the refusals came in the fifth to eighth minute |
+| Its nine complete joins | 108-323 s; 37 | Serve: within 8 s of their predecessor's stop. Complete: 148, 323, 323 s | Joiner 2.1-2.3 of 4, source 3.6 | Source 80-110 MB/s | Joiner 190-215 MB/s, busy 40% | The source, which delays a copy while its own batches are late | The last had 2 cores withheld, fell a minute behind, and needed a second snapshot |
 | Recovery, at 15,000/s | A relay paused for 30 s: 11 s; 15. A region cut off for 60 s: 29 s; 30 | The region's relay and voter: 27, 29, 29 s | 3.5-3.7 | 14-50 MB/s in | Voter 418 MB/s, busy 76% | Its processors and its disk | Both ended together. The load was 12,500/s meanwhile, because their own clients could not write |
 
 No answer was wrong in any run, and no read-back missed a saved write.
