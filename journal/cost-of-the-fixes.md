@@ -16,3 +16,18 @@ That is 20,000 writes/s on 2M records with a join every 9 s. Every run checked e
 
 **Result.** No cost is visible: the new p99 of 18.8 to 21.2 ms lies within the 17.9 to 22.3 ms of the two undisturbed old runs.
 The fixes were timed only together, and without the repairs that followed their reviews. The entries of single bugs give the costs outside this job.
+
+## After the work on the full size
+
+The same machine type ran bde1430 and 8b33a110 alternately: `main --duration=54s`, and then `main --records=500000 --duration=15s --mirrors=10000 --mirror-regions=ap-south --join-interval=0`. No write was refused.
+
+| Commit | p50, ms | p99 | p99.9 | Slowest join serves; is complete, s | Writer's cores | Mirrors' p99, ms | Cores that the host withheld |
+|---|---|---|---|---|---|---|---|
+| bde1430 | 25.0 | 126 | 146 | 1.61; 6.94 | 1.99 | 302 | 4.36 |
+| 8b33a110 | 9.9 | 20.4 | 24.4 | 0.93; 3.89 | 2.13 | 223 | 0.24 |
+| bde1430 | 8.9 | 17.8 | 29.1 | 0.94; 3.60 | 2.07 | 221 | 0.09 |
+| 8b33a110 | 8.5 | 17.5 | 23.2 | 0.96; 3.59 | 2.03 | 168 | 0.08 |
+| bde1430 | 7.8 | 15.2 | 19.2 | 0.95; 3.18 | 1.87 | 243 | 0.01 |
+| 8b33a110 | 8.1 | 16.1 | 24.1 | 0.96; 3.54 | 2.01 | 234 | 0.05 |
+
+Both builds follow the withheld cores. The new median p99 of 17.5 ms lies between the two undisturbed old runs, so a cost of about 1 ms is neither shown nor ruled out.

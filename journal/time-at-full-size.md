@@ -65,6 +65,7 @@ Its hosts were quieter than the first cluster's, so **the difference between the
 | Its nine complete joins | 108-323 s; 37 | Serve: within 8 s of their predecessor's stop. Complete: 148, 323, 323 s | Joiner 2.1-2.3 of 4, source 3.6 | Source 80-110 MB/s | Joiner 190-215 MB/s, busy 40% | The source, which delays a copy while its own batches are late | The last had 2 cores withheld, fell a minute behind, and needed a second snapshot |
 | Recovery, at 15,000/s | A relay paused for 30 s: 11 s; 15. A region cut off for 60 s: 29 s; 30 | The region's relay and voter: 27, 29, 29 s | 3.5-3.7 | 14-50 MB/s in | Voter 418 MB/s, busy 76% | Its processors and its disk | Both ended together. The load was 12,500/s meanwhile, because their own clients could not write |
 
+The later repairs of the delta log and of receipts (K1025, K1033) have not run at this size. The first makes deltas give way on a short disk, as these were.
 No answer was wrong in any run, and no read-back missed a saved write.
 
 **T24 at 15,000 edits/s,** with the faults overlapping in one run of 350 s:
