@@ -296,3 +296,13 @@ func TestSubscriberPinsABacklogThatTheDeltaLogWouldDrop(t *testing.T) {
 	f.advanceTime(0)
 	require.LessOrEqual(t, f.source.GetHead().TrimIndex, uint64(2))
 }
+
+func TestIdleNodeDeletesDeltaFilesOnAShortDisk(t *testing.T) {
+	f := newDeltaLogFixture(t)
+	f.applyEdits(2000)
+	require.Positive(t, f.countPackedBatches())
+	f.spareSize = -deltaLogMaxBytes
+	f.advanceTime(time.Second)
+	require.Zero(t, f.countPackedBatches(), "the disk is short of space")
+	require.NotNil(t, f.source.GetPackedDeltas(f.source.GetHead().Index-1))
+}

@@ -99,6 +99,7 @@ func TestContinuouslyPutKeyFailsNoConfirmation(t *testing.T) {
 		now = now.Add(time.Second)
 		tracker.snapshot.Position = client.MirrorPosition{ClusterID: "cluster", Index: index, Cursor: index}
 		tracker.applyEvents(fakeView{"policy": 0}, []client.Event{newPut("heartbeat", "", index+1)}, false, now)
+		require.NotNil(t, tracker.snapshot.Records.GetRecord("policy"))
 	}
 	var err error
 	if activation := tracker.snapshot.LimitActivation(client.Activation{Position: tracker.snapshot.Position}, now); activation.Problem != "" {
