@@ -38,6 +38,7 @@ func (a *applier) SetStateObserver(observe func(*Head, []clusterstate.Change)) {
 // after an error nothing has changed. It touches the disk only if Maintain has
 // fallen Options.MaxBacklogLength segments behind.
 func (a *applier) Apply(b batch.Batch) error {
+	b.GetValueHashes() // Most callers have computed them, in parallel with earlier batches.
 	a.applyMutex.Lock()
 	defer a.applyMutex.Unlock()
 	if a.closed.Load() {
@@ -114,8 +115,10 @@ func (a *applier) computeDigest(head *Head, b batch.Batch) uint64 {
 func (a *applier) applyBatch(b batch.Batch, location index.Location) {
 	changeCount := 1 + len(b.GetStateChanges()) // The batch itself counts too.
 	deleteCount, oldestOriginVersion := int64(0), uint64(noOrigin)
+	hashes := b.GetValueHashes()
 	visitChanges(b, func(group []batch.SavedChange) {
-		a.applyChanges(group, location)
+		a.applyChanges(group, hashes, location)
+		hashes = hashes[min(len(group), len(hashes)):]
 		changeCount, deleteCount = changeCount+len(group), deleteCount+countDeletes(group)
 		oldestOriginVersion = min(oldestOriginVersion, findOldestOrigin(group))
 	})
@@ -152,7 +155,8 @@ func (a *applier) applyBatch(b batch.Batch, location index.Location) {
 
 // applyChanges finds the positions of new keys under the read lock: that is most of the cost of creating them, and the
 // writer reads the index to order further writes. It prefetches again, since a large batch exceeds the processor's cache.
-func (a *applier) applyChanges(group []batch.SavedChange, location index.Location) {
+// hashes begins with those of the values of group, or is empty.
+func (a *applier) applyChanges(group []batch.SavedChange, hashes []kv.SecureHash, location index.Location) {
 	newKeys := make([][]byte, 0, index.GroupLength)
 	for i := range group {
 		if isCreation(&group[i]) {
@@ -173,7 +177,11 @@ func (a *applier) applyChanges(group []batch.SavedChange, location index.Locatio
 		if isCreation(&group[i]) {
 			hint, hints = hints[0], hints[1:]
 		}
-		a.index.Set(group[i].Key, newRevision(&group[i], location), hint)
+		revision := newRevision(&group[i], location)
+		if len(hashes) > 0 {
+			revision.SecureHash = hashes[i]
+		}
+		a.index.Set(group[i].Key, revision, hint)
 		if group[i].Lease != 0 {
 			a.index.SetLease(group[i].Key, group[i].Lease)
 		}

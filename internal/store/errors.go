@@ -19,6 +19,8 @@ var (
 	ErrValueMissing = errors.New("value is missing")
 	// ErrValueMismatch reports a value from a peer that differs from its hash in the index.
 	ErrValueMismatch = errors.New("value does not match its hash")
+	// ErrValuesUnhashed reports a cut with a value whose kv.SecureHash is unknown. A store computes them after the upgrade to format version 5.
+	ErrValuesUnhashed = errors.New("values from before format version 5 are not hashed yet")
 	// ErrClusterMismatch reports a batch or snapshot of another cluster.
 	ErrClusterMismatch = errors.New("cluster ID mismatch")
 	// ErrDigestMismatch reports that the writer's state differs from this store's (I8).

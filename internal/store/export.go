@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 
@@ -30,21 +31,32 @@ type Export struct {
 	encoder *cutEncoder
 }
 
-// ExportSnapshot starts a snapshot at the head. The caller must close it.
+// ExportSnapshot starts a snapshot at the head. The caller must close it. With Cluster.HasSecureHashes,
+// it returns ErrValuesUnhashed until every value has a hash.
 func (r *journalReader) ExportSnapshot(withRequests bool) (*Export, error) {
 	if withRequests && !r.options.TrackRequests {
 		return nil, errors.New("this node does not keep the request table")
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	cut := *r.journal.getNewest()
+	head := r.GetHead()
+	if head.UnhashedValueCount > 0 {
+		return nil, fmt.Errorf("%w: %d remain", ErrValuesUnhashed, head.UnhashedValueCount)
+	}
+	export := r.openExport(head, *r.journal.getNewest())
+	export.encoder.withRequests = withRequests
+	return export, nil
+}
+
+// openExport needs the mutex. head has the position of cut.
+func (r *journalReader) openExport(head *Head, cut batchRecord) *Export {
 	if cut.cluster.FormatVersion >= batch.FormatVersion2 {
 		cut.dictionaries = new(compression.Dictionaries) // They are retired.
 	}
-	export := &Export{Head: r.GetHead(), encoder: r.newCutEncoder(&cut)}
-	export.encoder.withRequests, export.encoder.workerCount = withRequests, r.options.WorkerCount
+	export := &Export{Head: head, encoder: r.newCutEncoder(&cut)}
+	export.encoder.workerCount = r.options.WorkerCount
 	r.pins[export] = struct{}{}
-	return export, nil
+	return export
 }
 
 // ReadChunk returns the next chunk, which the caller owns, or io.EOF after the last.
@@ -148,7 +160,7 @@ func (e *cutEncoder) encodeKeys() error {
 func (e *cutEncoder) encodeInterval(interval index.Interval) (chunks []chunk.Items, err error) {
 	encodeKey := func(key []byte, revision *index.Revision) {
 		if len(chunks) == 0 || chunks[len(chunks)-1].GetSize() >= 2*e.getChunkSize() {
-			chunks = append(chunks, chunk.NewItems(e.getChunkSize()))
+			chunks = append(chunks, e.output.NewItems(e.getChunkSize()))
 		}
 		encoded := *revision
 		if !e.withLocations {

@@ -78,8 +78,10 @@ func (f *filler) fillIndex(target *index.Index, records []kv.Record) ([]*segment
 	return f.moveValues(target, moves)
 }
 
+// appendVerifiedMoves also records the secure hashes that target lacks, if all records are valid.
 func (f *filler) appendVerifiedMoves(moves []valueMove, target *index.Index, records []kv.Record) ([]valueMove, error) {
 	var values [index.GroupLength]index.Value
+	var newHashes []valueHash
 	for group := range slices.Chunk(records, index.GroupLength) {
 		readLock := f.mutex.RLock()
 		target.PrefetchKeys(len(group), func(i int) []byte { return group[i].Key })
@@ -89,13 +91,18 @@ func (f *filler) appendVerifiedMoves(moves []valueMove, target *index.Index, rec
 		readLock.Unlock()
 		for i, record := range group {
 			if expected := &values[i]; expected.IsValueMissing() {
-				if err := f.values.verifyStored(record.Value, &expected.Revision); err != nil {
+				hash, err := f.values.verifyFetched(record.Value, &expected.Revision)
+				if err != nil {
 					return nil, fmt.Errorf("key %q: %w", record.Key, err)
+				}
+				if hash != expected.SecureHash {
+					newHashes = append(newHashes, valueHash{expected.ID, hash})
 				}
 				moves = append(moves, valueMove{key: record.Key, id: expected.ID, value: compression.StoredValue{Data: record.Value, Size: int(expected.ValueSize)}})
 			}
 		}
 	}
+	f.recordValueHashes(target, newHashes)
 	return moves, nil
 }
 

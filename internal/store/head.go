@@ -32,7 +32,9 @@ type Head struct {
 	// MissingCount and MissingBytes are the part of those whose values are missing.
 	MissingCount int64
 	MissingBytes int64
-	CopyTarget   CopyTarget
+	// UnhashedValueCount is the number of current values whose kv.SecureHash is unknown. It is 0 without Cluster.HasSecureHashes.
+	UnhashedValueCount int64
+	CopyTarget         CopyTarget
 	// LacksRequests is true if the store tracks request IDs, but was recovered from the checkpoint of one that did not.
 	LacksRequests bool
 }
@@ -74,6 +76,10 @@ func (s *state) publishHead(clusterID batch.ClusterID) {
 		panic(fmt.Sprintf("I7: cursor %d and trim index %d follow %d and %d", newest.position.Cursor, base.position.Index, previous.Cursor, previous.TrimIndex))
 	}
 	uncopied := s.getCopyTarget().GetTotals().Missing
+	var unhashedCount int64
+	if newest.cluster.HasSecureHashes() {
+		unhashedCount = s.index.GetTotals().UnhashedCount
+	}
 	s.head.Store(&Head{
 		ClusterID:     clusterID,
 		Position:      newest.position,
@@ -89,6 +95,8 @@ func (s *state) publishHead(clusterID batch.ClusterID) {
 		MissingBytes:  missing.Bytes,
 		CopyTarget:    CopyTarget{StagedCursor: s.stagedCursor, MissingCount: uncopied.Count, MissingBytes: uncopied.Bytes},
 		LacksRequests: s.lacksRequests,
+
+		UnhashedValueCount: unhashedCount,
 	})
 }
 
@@ -106,6 +114,17 @@ func (h *Head) resolveCursor(cursor uint64) (uint64, error) {
 		return 0, h.newTrimmedError()
 	}
 	return cursor, nil
+}
+
+// checkBatchIndex returns an error unless the state after the batch at batchIndex is retained.
+func (h *Head) checkBatchIndex(batchIndex uint64) error {
+	switch {
+	case batchIndex < h.TrimIndex:
+		return h.newTrimmedError()
+	case batchIndex > h.Index:
+		return fmt.Errorf("%w: index %d is after %d", ErrFutureCursor, batchIndex, h.Index)
+	}
+	return nil
 }
 
 func (h *Head) newTrimmedError() error { return &TrimmedError{TrimCursor: h.TrimCursor} }

@@ -19,7 +19,9 @@ type Install struct {
 
 // BeginInstall starts to receive a snapshot.
 func (s *Store) BeginInstall() *Install {
-	return &Install{store: s, decoder: chunk.NewDecoder(s.options.RequestWindow, s.options.WorkerCount, func(uint32) bool { return false })}
+	decoder := chunk.NewDecoder(s.options.RequestWindow, s.options.WorkerCount, func(uint32) bool { return false })
+	decoder.DiscardsRequests = !s.options.TrackRequests // The snapshot's hash does not cover them.
+	return &Install{store: s, decoder: decoder}
 }
 
 // AddChunk decodes the next chunk. It does not retain data.
@@ -105,7 +107,7 @@ func (s *Store) copyLocations(target *index.Index) {
 	runSteps(s.mutex.GetReader(), func() bool {
 		return source.SweepValues(&sweep, lockStepLength, func(id index.ValueID, held *index.Revision) {
 			value, _ := source.GetValue(id)
-			if expected, found := target.FindValue(value.Key, id.Version); found && expected.GetMetadata(0) == held.GetMetadata(0) {
+			if expected, found := target.FindValue(value.Key, id.Version); found && isSameValue(&expected.Revision, held) {
 				target.SetLocation(expected.ID, held.Location, held.GetStoredSize())
 				if held.IsUnreadable {
 					target.SetUnreadable(expected.ID, true)
@@ -113,4 +115,10 @@ func (s *Store) copyLocations(target *index.Index) {
 			}
 		})
 	})
+}
+
+// isSameValue compares the secure hashes too if both are known.
+func isSameValue(a, b *index.Revision) bool {
+	return a.GetMetadata(0) == b.GetMetadata(0) && a.ValueSize == b.ValueSize &&
+		(a.SecureHash == b.SecureHash || a.SecureHash.IsZero() || b.SecureHash.IsZero())
 }

@@ -94,11 +94,8 @@ type journalReader struct{ *state }
 // GetPosition returns the position after the batch at batchIndex, from TrimIndex on.
 func (r *journalReader) GetPosition(batchIndex uint64) (batch.Position, error) {
 	defer r.mutex.RLock().Unlock()
-	switch head := r.GetHead(); {
-	case batchIndex < head.TrimIndex:
-		return batch.Position{}, head.newTrimmedError()
-	case batchIndex > head.Index:
-		return batch.Position{}, fmt.Errorf("%w: index %d is after %d", ErrFutureCursor, batchIndex, head.Index)
+	if err := r.GetHead().checkBatchIndex(batchIndex); err != nil {
+		return batch.Position{}, err
 	}
 	return r.journal.getRecord(batchIndex).position, nil
 }

@@ -41,6 +41,7 @@ type maintainer struct {
 	maintenanceMutex sync.Mutex
 	trimmer          trimmer
 	planner          planner
+	backfill         backfill
 	task             task
 	// appliedSegmentCount is the journal's size, in segments, at the last call of Maintain.
 	appliedSegmentCount int64
@@ -51,7 +52,7 @@ type maintainer struct {
 }
 
 // Maintain trims the history, flushes full segments, warms some segments, and
-// advances a compaction or checkpoint by a bounded amount. It reports whether it
+// advances the backfill and a compaction or checkpoint by a bounded amount. It reports whether it
 // should be called again at once. After an error the store is intact, and a later
 // call repeats the work.
 func (m *maintainer) Maintain() (more bool, err error) {
@@ -72,13 +73,13 @@ func (m *maintainer) Maintain() (more bool, err error) {
 	}
 	m.checkCacheSize()
 	hasWarmed := m.directory.WarmSegments(m.options.Clock.GetElapsed())
-	hasRun := true
+	hasHashed, hasRun := m.backfill.runStep(), true
 	for stepCount := m.takeStepCount(); stepCount > 0 && hasRun; stepCount-- {
 		if hasRun, err = m.advanceTask(); err != nil {
 			return false, err
 		}
 	}
-	return hasWarmed || hasRun, nil
+	return hasWarmed || hasHashed || hasRun, nil
 }
 
 // measureJournalRate tells the directory how fast the journal grows.

@@ -16,7 +16,7 @@ type planner struct {
 	unread unreadFiles
 	// checkpointRequired is set while recovery from the newest checkpoint would not reach the head.
 	checkpointRequired bool
-	// checkpointRequested is set while dead data waits for a checkpoint.
+	// checkpointRequested is set while dead data or the result of the backfill waits for a checkpoint.
 	checkpointRequested bool
 	purgeAt             time.Duration
 	// unconvertedIDs is the segments whose values may need a retired dictionary.
@@ -51,6 +51,7 @@ func (p *planner) selectTask() (task, error) {
 	if p.unread.err != nil {
 		return nil, nil
 	}
+	p.checkpointRequested = p.takeUnsavedHashes() || p.checkpointRequested
 	if p.checkpointRequired || p.checkpointRequested {
 		return p.startCheckpoint()
 	}

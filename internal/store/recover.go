@@ -9,6 +9,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/compression"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/store/chunk"
 	"github.com/dosmark/tidemark/internal/store/index"
@@ -138,6 +139,11 @@ func (s *Store) replayLog(name segment.Name, buffer *segment.Buffer) error {
 		return err
 	}
 	batches, parseErr := batch.ParseAll(body)
+	syncutil.RunTasks(s.options.WorkerCount, len(batches), func(_, i int) {
+		if batches[i].GetIndex() > s.GetHead().Index {
+			batches[i].GetValueHashes()
+		}
+	})
 	for _, b := range batches {
 		if b.CheckFollows(s.GetHead().Position) == nil {
 			if err := s.verifyBatch(b); err != nil {

@@ -82,6 +82,9 @@ func (s *Store) restoreContent(content Content) error {
 		if err := errors.Join(chunk.ValidateKey(record.Key, &revision, cursor), verifyValue(record.Value, &revision)); err != nil {
 			return err
 		}
+		if cluster.HasSecureHashes() {
+			revision.SecureHash = kv.ComputeSecureHash(record.Value)
+		}
 		if revision.ValueSize != 0 {
 			stored := content.encodeValue(record.Value)
 			revision.SetSizes(len(record.Value), len(stored))

@@ -48,6 +48,8 @@ type state struct {
 	stagedCursor uint64
 	// lacksRequests is Head.LacksRequests.
 	lacksRequests bool
+	// hasUnsavedHashes is set if the index has hashes that recovery would have to compute again.
+	hasUnsavedHashes bool
 	// corruptIndex is the newest batch that was found corrupt. Trimming passes it at once.
 	corruptIndex uint64
 	// hasDamagedFile is set from the discovery of damage that would end recovery early, until a checkpoint is required.

@@ -69,6 +69,7 @@ func newStore(shared *state) *Store {
 	s.filler = &filler{state: shared, buffers: s.buffers, values: s.valueReader}
 	s.maintainer = &maintainer{
 		state: shared, buffers: s.buffers, trimmer: trimmer{shared}, planner: planner{state: shared, buffers: s.buffers, filler: s.filler},
+		backfill: backfill{state: shared, values: s.valueReader},
 	}
 	return s
 }

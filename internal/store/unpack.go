@@ -8,12 +8,17 @@ import (
 	"github.com/dosmark/tidemark/internal/store/segment"
 )
 
-// NewUnpackTask returns the task that decodes those deltas of unpacker whose bases the store has applied.
+// minParallelHashSize is the size from which hashing a batch takes much longer than waking a goroutine.
+const minParallelHashSize = 128 << 10
+
+// NewUnpackTask returns the task that decodes those deltas of unpacker whose bases the store has applied, and hashes the batch.
 // The caller adds a Commit, which calls unpacker.Finish for the others.
 func (r *keyReader) NewUnpackTask(unpacker *batch.Unpacker) syncutil.Task {
 	task := syncutil.Task{Size: unpacker.GetDecodedSize(), Prepare: func() { unpacker.DecodeThrough(r.GetHead().Cursor, r.ReadBase) }}
 	if unpacker.HasDeltas() {
 		task.Load = func() { r.PrefetchBases(unpacker.ListBases()) }
+	} else if unpacker.HasValueHashes() && task.Size >= minParallelHashSize {
+		task.Load = func() {} // The pipeline gives a task with a Load a goroutine of its own.
 	}
 	return task
 }

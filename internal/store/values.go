@@ -93,15 +93,39 @@ func (r *valueReader) appendFromSource(buffer []byte, source *valueSource, form 
 
 // verifyStored returns ErrValueMismatch unless stored is a stored form of revision's value.
 func (r *valueReader) verifyStored(stored []byte, revision *index.Revision) error {
+	return r.visitVerifiedValue(stored, revision, func([]byte) {})
+}
+
+// verifyFetched is verifyStored for a value from a peer, which may be forged. It returns the value's secure hash, or zero if the cluster has none.
+func (r *valueReader) verifyFetched(stored []byte, revision *index.Revision) (hash kv.SecureHash, err error) {
+	if revision.IsValueUnhashed() && !r.GetHead().HasSecureHashes() {
+		return hash, r.verifyStored(stored, revision)
+	}
+	err = r.visitVerifiedValue(stored, revision, func(value []byte) { hash = kv.ComputeSecureHash(value) })
+	if err == nil && !revision.IsValueUnhashed() && hash != revision.SecureHash {
+		err = fmt.Errorf("%w: version %d has secure hash %x, expected %x", ErrValueMismatch, revision.Version, hash, revision.SecureHash)
+	}
+	return hash, err
+}
+
+// visitVerifiedValue is verifyStored, and then passes the plain value to visit, which must not retain it.
+func (r *valueReader) visitVerifiedValue(stored []byte, revision *index.Revision, visit func(value []byte)) error {
 	if err := compression.ValidateSizes(int(revision.ValueSize), len(stored)); err != nil {
 		return fmt.Errorf("%w: version %d: %w", ErrValueMismatch, revision.Version, err)
 	}
 	if len(stored) == int(revision.ValueSize) {
-		return verifyValue(stored, revision)
+		err := verifyValue(stored, revision)
+		if err == nil {
+			visit(stored)
+		}
+		return err
 	}
 	scratch := scratchBuffers.Get().(*[compression.MaxValueSize]byte)
 	defer scratchBuffers.Put(scratch)
-	_, err := r.appendDecoded(scratch[:0], stored, revision)
+	value, err := r.appendDecoded(scratch[:0], stored, revision)
+	if err == nil {
+		visit(value)
+	}
 	return err
 }
 
@@ -139,6 +163,7 @@ func (r *valueReader) findOtherSource(key []byte, tried index.Revision) (valueSo
 func (r *valueReader) recordReadResult(key []byte, read index.Revision, readError error) (isChanged bool) {
 	r.mutex.Lock()
 	current, found := r.index.FindValue(key, read.Version)
+	read.SecureHash = current.SecureHash // The backfill may have set it since.
 	isChanged = found && current.Revision == read
 	if isChanged {
 		r.index.SetUnreadable(current.ID, readError != nil)

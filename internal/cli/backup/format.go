@@ -82,6 +82,9 @@ func (w *frameWriter) writeFrame(content message) error {
 	return err
 }
 
+// latestFileVersion is that of the last format that changed the layout of a backup. Release 0.4.0 reads it too.
+const latestFileVersion = batch.FormatVersion4
+
 // frameReader reads consecutive frames. A copy continues from the same position.
 type frameReader struct {
 	file     io.ReaderAt
@@ -91,17 +94,17 @@ type frameReader struct {
 
 func newFrameReader(file io.ReaderAt) (_ frameReader, version uint32, err error) {
 	reader := frameReader{file: file}
-	header, err := reader.readBytes(len(formatFileHeader(batch.LatestFormatVersion)))
+	header, err := reader.readBytes(len(formatFileHeader(latestFileVersion)))
 	if err != nil && !errors.Is(err, errTruncated) {
 		return reader, 0, err
 	}
-	for version = batch.FormatVersion1; version <= batch.LatestFormatVersion; version++ {
+	for version = batch.FormatVersion1; version <= latestFileVersion; version++ {
 		if string(header) == formatFileHeader(version) {
 			reader.checksum = computeInitialChecksum(version)
 			return reader, version, nil
 		}
 	}
-	return reader, 0, fmt.Errorf("not a Tidemark backup of format version 1 to %d", batch.LatestFormatVersion)
+	return reader, 0, fmt.Errorf("not a Tidemark backup of format version 1 to %d", latestFileVersion)
 }
 
 var errTruncated = errors.New("the backup is truncated")

@@ -62,7 +62,7 @@ type Source struct {
 // Write writes a backup to output. Its cursor is the node's near the end of the copy.
 func (s Source) Write(ctx context.Context, output io.Writer) (Summary, error) {
 	buffered := bufio.NewWriterSize(output, outputBufferSize)
-	frames := newFrameWriter(buffered, batch.LatestFormatVersion)
+	frames := newFrameWriter(buffered, latestFileVersion)
 	summary, err := s.copyStream(ctx, frames)
 	if err != nil {
 		return summary, err
@@ -78,7 +78,7 @@ func (s Source) Write(ctx context.Context, output io.Writer) (Summary, error) {
 // FetchPosition returns the newest batch of a node whose status lacks it. It reads and discards a whole backup, without a proof.
 func (s Source) FetchPosition(ctx context.Context) (batch.Position, error) {
 	s.OmitsProof, s.IgnoresStalenessBound, s.IsForJournal = true, true, true
-	summary, err := s.copyStream(ctx, newFrameWriter(bufio.NewWriter(io.Discard), batch.LatestFormatVersion))
+	summary, err := s.copyStream(ctx, newFrameWriter(bufio.NewWriter(io.Discard), latestFileVersion))
 	if err != nil {
 		return batch.Position{}, err
 	}

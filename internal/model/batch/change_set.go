@@ -25,6 +25,7 @@ type ChangeSet struct {
 type decodedForm struct {
 	mutex     sync.Mutex
 	changeSet weak.Pointer[ChangeSet]
+	hashes    secureHashes
 }
 
 // GetChangeSet returns the batch's changes, which are decoded once for the store, watches, the archive and the sequencer.

@@ -16,8 +16,10 @@ const (
 	FormatVersion3 = 3
 	// FormatVersion4 adds what Features lists.
 	FormatVersion4 = 4
+	// FormatVersion5 has the batches of version 4, and adds Cluster.HasSecureHashes.
+	FormatVersion5 = 5
 	// LatestFormatVersion is that of a new cluster. An existing one gets it from an upgrade request.
-	LatestFormatVersion = FormatVersion4
+	LatestFormatVersion = FormatVersion5
 )
 
 // unboundedChangeTime stands for changes whose times were not recorded. The current time is no bound of those, because a clock can step back.
@@ -35,6 +37,9 @@ type Cluster struct {
 	MaxChangeTime int64
 	State         *clusterstate.State
 }
+
+// HasSecureHashes reports whether the index and snapshots hold the kv.SecureHash of each value, and voters vouch for batches and snapshots.
+func (c Cluster) HasSecureHashes() bool { return c.FormatVersion >= FormatVersion5 }
 
 // ApplyBatch returns the cluster after b.
 func (c Cluster) ApplyBatch(b Batch) Cluster {

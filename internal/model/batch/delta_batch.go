@@ -42,7 +42,7 @@ func VisitDeltas(packed []byte, visit func(*Mutation, Delta)) error {
 	if err != nil {
 		return err
 	}
-	mutations, err := Batch{data: data}.listDeltaMutations()
+	mutations, _, err := Batch{data: data}.listDeltaMutations()
 	for i := range mutations {
 		visit(&mutations[i], decodeStoredDelta(mutations[i].Value.Data))
 	}
@@ -76,29 +76,37 @@ func (b Batch) replaceValues(version uint32, replacements []replacement, capacit
 }
 
 func isDeltaBatch(data []byte) bool {
-	return len(data) >= version4HeaderSize && binary.LittleEndian.Uint32(data[versionOffset:]) == FormatVersion4|deltaBatchFlag
+	if len(data) < version4HeaderSize {
+		return false
+	}
+	version := binary.LittleEndian.Uint32(data[versionOffset:]) ^ deltaBatchFlag
+	return FormatVersion4 <= version && version <= LatestFormatVersion
 }
 
-// listDeltaMutations also establishes what replaceValues relies on.
-func (b Batch) listDeltaMutations() (mutations []Mutation, _ error) {
+// listDeltaMutations also returns the index of each among all mutations, and establishes what replaceValues relies on.
+func (b Batch) listDeltaMutations() (mutations []Mutation, mutationIndexes []int, _ error) {
 	if actual := computeChecksum(b.data); actual != Hash(b.data) {
-		return nil, fmt.Errorf("checksum is %v, expected %v", actual, Hash(b.data))
+		return nil, nil, fmt.Errorf("checksum is %v, expected %v", actual, Hash(b.data))
 	}
 	if b.getEntriesOffset() > len(b.data) {
-		return nil, wire.ErrMalformed
+		return nil, nil, wire.ErrMalformed
 	}
-	entries := wire.NewDecoder(b.data, b.getEntriesOffset())
+	entries, mutationIndex := wire.NewDecoder(b.data, b.getEntriesOffset()), 0
 	for entries.HasRemaining() {
 		entry := b.readEntry(&entries)
-		for entry.mutations.HasRemaining() {
+		for ; entry.mutations.HasRemaining(); mutationIndex++ {
 			mutation := readMutation(&entry.mutations, entry.Cursor)
 			if stored := mutation.Value; stored.IsCompressed() && len(stored.Data) > 0 && stored.Data[0] == deltaTag {
-				mutations = append(mutations, mutation)
+				// replaceValues would keep a part of a padded size, and so make a batch of other values than those that were hashed.
+				if b.data[mutation.ValueOffset-1] == 0 {
+					return nil, nil, fmt.Errorf("the size of the delta of mutation %d is padded", mutationIndex)
+				}
+				mutations, mutationIndexes = append(mutations, mutation), append(mutationIndexes, mutationIndex)
 			}
 		}
 		if err := entry.mutations.GetError(); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	return mutations, entries.GetError()
+	return mutations, mutationIndexes, entries.GetError()
 }

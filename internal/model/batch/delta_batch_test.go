@@ -101,7 +101,7 @@ func TestDeltasCannotExceedTheSizeOfABatch(t *testing.T) {
 
 func FuzzUnpackDeltas(f *testing.F) {
 	edits, bases := buildEdits(1, 200)
-	require.Equal(f, uint32(batch.FormatVersion4|1<<30), binary.LittleEndian.Uint32(edits.Pack()[20:]), "the seed must not be compressed")
+	require.Equal(f, uint32(batch.LatestFormatVersion|1<<30), binary.LittleEndian.Uint32(edits.Pack()[20:]), "the seed must not be compressed")
 	f.Add(edits.Pack()[16:])
 	f.Fuzz(func(t *testing.T, body []byte) {
 		checksum := xxh3.Hash128(body).Bytes()

@@ -54,6 +54,7 @@ var entryFormats = [LatestFormatVersion + 1]struct {
 	FormatVersion2: {flagRequestID | flagCompact | flagDictionary | flagAuthor | flagReason | flagRetained | flagNumbers, OutcomeOverflow + 1},
 	FormatVersion3: {flagRequestID | flagCompact | flagDictionary | flagAuthor | flagReason | flagRetained | flagNumbers, outcomeCount},
 	FormatVersion4: {flagRequestID | flagCompact | flagDictionary | flagAuthor | flagReason | flagRetained | flagNumbers, outcomeCount},
+	FormatVersion5: {flagRequestID | flagCompact | flagDictionary | flagAuthor | flagReason | flagRetained | flagNumbers, outcomeCount},
 }
 
 // Origin identifies a forwarded request, so that its forwarder finds it in the journal.

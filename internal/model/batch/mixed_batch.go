@@ -14,7 +14,7 @@ func ReplaceDeltas(packed []byte, isCompressing bool, replace DeltaReplacer) ([]
 		return packed, err
 	}
 	b := Batch{data: data}
-	mutations, err := b.listDeltaMutations()
+	mutations, _, err := b.listDeltaMutations()
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}

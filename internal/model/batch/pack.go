@@ -43,7 +43,7 @@ func (b Batch) Pack() []byte {
 	return b.packed.withDeltas.getBytes(func() []byte {
 		deltas := b.packed.deltas
 		b.packed.deltas = nil
-		return Batch{data: b.replaceValues(FormatVersion4|deltaBatchFlag, deltas, 0)}.compress()
+		return Batch{data: b.replaceValues(b.GetFormatVersion()|deltaBatchFlag, deltas, 0)}.compress()
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
 )
 
@@ -51,6 +52,9 @@ type Unpacker struct {
 	// mutations has those with a delta. pendingIndexes refers to those of them that are not decoded yet.
 	mutations      []Mutation
 	pendingIndexes []int
+	// valueHashes is nil unless the batch has Batch.HasValueHashes. mutationIndexes has the index of each of mutations in the batch.
+	valueHashes     []kv.SecureHash
+	mutationIndexes []int
 	// replacements has the stored form of each decoded mutation, and growth the bytes that those add to data.
 	replacements *[]replacement
 	growth       atomic.Int64
@@ -88,7 +92,7 @@ func NewUnpackerForRelay(data []byte) *Unpacker {
 	if u.data, u.err = decompressPacked(data); !u.HasDeltas() {
 		return u
 	}
-	mutations, err := Batch{data: u.data}.listDeltaMutations()
+	mutations, mutationIndexes, err := Batch{data: u.data}.listDeltaMutations()
 	if err != nil {
 		u.err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 		return u
@@ -97,7 +101,19 @@ func NewUnpackerForRelay(data []byte) *Unpacker {
 	for i := range u.pendingIndexes {
 		u.pendingIndexes[i] = i
 	}
+	if u.HasValueHashes() {
+		u.valueHashes, u.mutationIndexes = make([]kv.SecureHash, len(mutations)), mutationIndexes
+	}
 	return u
+}
+
+// HasValueHashes is Batch.HasValueHashes of the result. Unpacking then computes Batch.GetSecureHash too.
+func (u *Unpacker) HasValueHashes() bool {
+	return len(u.data) >= HeaderSize && u.getFormatVersion() >= FormatVersion5
+}
+
+func (u *Unpacker) getFormatVersion() uint32 {
+	return Batch{data: u.data}.GetFormatVersion() &^ deltaBatchFlag
 }
 
 // HasDeltas reports whether the batch needs bases.
@@ -123,7 +139,7 @@ func (u *Unpacker) ListBases() []BaseID {
 
 func (u *Unpacker) getDelta(index int) Delta { return decodeStoredDelta(u.mutations[index].Value.Data) }
 
-// DecodeThrough decodes the deltas whose base has a version up to cursor. If no other remains, it also builds and validates the batch.
+// DecodeThrough decodes the deltas whose base has a version up to cursor. If no other remains, it also builds, validates and hashes the batch.
 func (u *Unpacker) DecodeThrough(cursor uint64, readBase BaseReader) {
 	if u.err != nil || u.result.data != nil {
 		return
@@ -134,7 +150,7 @@ func (u *Unpacker) DecodeThrough(cursor uint64, readBase BaseReader) {
 			return
 		}
 		capacity := len(data) + int(u.growth.Load()) + binary.MaxVarintLen32*len(u.mutations)
-		data = Batch{data: data}.replaceValues(FormatVersion4, *u.replacements, capacity)
+		data = Batch{data: data}.replaceValues(u.getFormatVersion(), *u.replacements, capacity)
 		storedBuffers.Put(u.replacements)
 	}
 	if u.result, u.err = Parse(data); u.err != nil {
@@ -144,6 +160,10 @@ func (u *Unpacker) DecodeThrough(cursor uint64, readBase BaseReader) {
 	if u.packed != nil {
 		u.result.retainPacked(u.packed)
 	}
+	if u.valueHashes != nil {
+		u.result.attachDeltaHashes(u.mutationIndexes, u.valueHashes)
+	}
+	u.result.GetValueHashes()
 }
 
 // Finish decodes the remaining deltas, and returns the result of Unpack.
@@ -174,6 +194,9 @@ func (u *Unpacker) decodeDelta(index int, readBase BaseReader) error {
 	decoded := DecodedDelta{Value: *value, Stored: output.data}
 	err := u.getDelta(index).Decode(&decoded, readBase, mutation.Key, mutation.Value.Size, mutation.ValueHash)
 	*value, *output = decoded.Value, replacement{mutation.ValueOffset, decoded.Stored}
+	if err == nil && u.valueHashes != nil {
+		u.valueHashes[index] = kv.ComputeSecureHash(decoded.Value) // The value is in the processor's cache.
+	}
 	if err == nil && int64(len(u.data))+u.growth.Add(int64(len(output.data)-len(mutation.Value.Data))) > MaxSize {
 		return fmt.Errorf("%w: its deltas decode to more than %d bytes", ErrCorrupt, MaxSize)
 	}

@@ -89,8 +89,11 @@ type Status struct {
 }
 
 func describeInactiveFeatures(formatVersion uint32) string {
-	return fmt.Sprintf("the cluster has format version %d; inactive until tidemark admin upgrade: "+
-		"changes of the voters, protection from a reverted voter, grant templates, mirrors with leases", formatVersion)
+	features := "protection from batches, snapshots and values that a replica has forged"
+	if formatVersion < batch.FormatVersion4 {
+		features = "changes of the voters, protection from a reverted voter, grant templates, mirrors with leases, " + features
+	}
+	return fmt.Sprintf("the cluster has format version %d; inactive until tidemark admin upgrade: %s", formatVersion, features)
 }
 
 // GetStatus works before Run has started and after it has ended.

@@ -18,7 +18,7 @@
 //	key      v size of the prefix shared with the previous key, v size and rest
 //	         of the key, v version, v version minus create version, v put count and lease
 //	         (see batch.AppendPutCount), 8 value hash, v value size, v bytes saved by compression, v segment,
-//	         and v offset unless segment is 0
+//	         and v offset unless segment is 0; from version 5 on, 16 secure hash unless the value is empty
 //	request  16 ID, v cursor, 4 fingerprint, 1 outcome; from version 2 on, v size and numbers,
 //	         v expiry, which is 0 unless the ID is retained, and then 4 author hash
 //	end      v cursor of the newest request that is left out; from version 2 on,
@@ -26,6 +26,7 @@
 package chunk
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -107,18 +108,26 @@ type Encoder struct {
 
 // Items is a chunk that is not sealed. Chunks of keys can be built apart from the Encoder, and concurrently.
 type Items struct {
-	buffer      []byte
-	previousKey []byte
+	buffer          []byte
+	previousKey     []byte
+	hasSecureHashes bool
 }
 
 // NewItems returns an empty chunk with the capacity for size bytes.
-func NewItems(size int) Items {
-	return Items{buffer: make([]byte, frameHeaderSize, frameHeaderSize+size)}
+func (e *Encoder) NewItems(size int) Items {
+	return Items{buffer: make([]byte, frameHeaderSize, frameHeaderSize+size), hasSecureHashes: e.hasSecureHashes}
 }
 
 // NewEncoder returns an encoder whose first chunk starts with header.
 func NewEncoder(header Header) *Encoder {
-	buffer := append(make([]byte, frameHeaderSize), tagHeader)
+	items := Items{buffer: appendHeader(append(make([]byte, frameHeaderSize), tagHeader), header), hasSecureHashes: header.Cluster.HasSecureHashes()}
+	return &Encoder{Items: items, formatVersion: header.Cluster.FormatVersion}
+}
+
+// HashHeader returns the Snapshot.HeaderHash of the chunks that NewEncoder makes of header.
+func HashHeader(header Header) [sha256.Size]byte { return sha256.Sum256(appendHeader(nil, header)) }
+
+func appendHeader(buffer []byte, header Header) []byte {
 	buffer = binary.LittleEndian.AppendUint32(buffer, header.Cluster.FormatVersion)
 	buffer = append(buffer, header.ClusterID[:]...)
 	buffer = batch.AppendPosition(buffer, header.Position)
@@ -138,7 +147,7 @@ func NewEncoder(header Header) *Encoder {
 	if header.Cluster.GetFeatures().HasChangeTimeBound {
 		buffer = binary.AppendUvarint(buffer, uint64(header.Cluster.MaxChangeTime))
 	}
-	return &Encoder{Items: Items{buffer: buffer}, formatVersion: header.Cluster.FormatVersion}
+	return buffer
 }
 
 // GetSize returns the size of the chunk.
@@ -163,6 +172,9 @@ func (e *Items) AppendKey(key []byte, revision index.Revision, leaseID int64) {
 	buffer = binary.AppendUvarint(buffer, uint64(revision.Location.Segment))
 	if revision.Location.Segment != 0 {
 		buffer = binary.AppendUvarint(buffer, uint64(revision.Location.Offset))
+	}
+	if e.hasSecureHashes && revision.ValueSize != 0 {
+		buffer = append(buffer, revision.SecureHash[:]...)
 	}
 	e.buffer = buffer
 }
@@ -193,7 +205,7 @@ func (e *Encoder) AppendEnd(evictedRequestCursor uint64, incompleteUntil time.Du
 // SealChunk returns the open chunk, which the caller then owns, and opens the next.
 func (e *Encoder) SealChunk() []byte {
 	chunk := e.SealItems(e.Items)
-	e.Items = NewItems(len(chunk) + len(chunk)/8)
+	e.Items = e.NewItems(len(chunk) + len(chunk)/8)
 	return chunk
 }
 

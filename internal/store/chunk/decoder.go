@@ -2,6 +2,7 @@ package chunk
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"time"
@@ -20,6 +21,8 @@ import (
 // Snapshot is the decoded state at a cut.
 type Snapshot struct {
 	Header
+	// HeaderHash is the SHA-256 hash of the header as it was received. Equal rows can build cluster states that differ in their versions.
+	HeaderHash       [sha256.Size]byte
 	Index            *index.Index
 	Requests         *requests.Table
 	RetainedRequests *requests.Retained
@@ -27,10 +30,14 @@ type Snapshot struct {
 
 // Decoder builds a Snapshot from untrusted chunks. Its first error is permanent.
 type Decoder struct {
+	// DiscardsRequests leaves the request tables empty.
+	DiscardsRequests bool
+
 	snapshot        Snapshot
 	loader          *index.Loader
 	workerCount     int
 	hasSegment      func(id uint32) bool
+	hasSecureHashes bool
 	chunkNumber     uint32
 	lastTag         uint8
 	lastKey         []byte
@@ -101,6 +108,11 @@ func (d *Decoder) GetSnapshot() (Snapshot, error) {
 	return d.snapshot, nil
 }
 
+// GetHeader returns the header, if it has been decoded and no chunk has failed.
+func (d *Decoder) GetHeader() (header Header, isKnown bool) {
+	return d.snapshot.Header, d.lastTag != 0 && d.err == nil
+}
+
 // openChunk does not modify d.
 func (d *Decoder) openChunk(chunk []byte, builder *index.RunBuilder) openedChunk {
 	input := wire.NewDecoder(chunk, 0)
@@ -153,7 +165,11 @@ func (d *Decoder) decodeItems(input *wire.Decoder) error {
 	}
 	switch d.lastTag {
 	case tagHeader:
-		return d.decodeHeader(input)
+		encoded := *input
+		if err := d.decodeHeader(input); err != nil {
+			return err
+		}
+		d.snapshot.HeaderHash = sha256.Sum256(encoded.ReadBytes(uint64(input.GetOffset() - encoded.GetOffset())))
 	case tagRequest:
 		d.decodeRequest(input)
 	case tagEnd:
@@ -175,6 +191,7 @@ func (d *Decoder) decodeHeader(input *wire.Decoder) (err error) {
 	}
 	header := &d.snapshot.Header
 	header.Cluster.FormatVersion = version
+	d.hasSecureHashes = header.Cluster.HasSecureHashes()
 	copy(header.ClusterID[:], input.ReadBytes(uint64(len(header.ClusterID))))
 	header.Position = batch.ReadPosition(input)
 	header.CompactCursor = input.ReadUvarint()
@@ -201,17 +218,24 @@ func (d *Decoder) decodeRequest(input *wire.Decoder) {
 	entry.Cursor = input.ReadUvarint()
 	entry.Fingerprint = input.ReadUint32()
 	entry.Outcome = batch.Outcome(input.ReadUint8())
+	var numbers batch.Numbers
+	var retention requests.Retention
 	if d.snapshot.Cluster.FormatVersion >= batch.FormatVersion2 {
-		numbers := input.ReadSized()
-		if expiry := time.Duration(input.ReadUvarint()); expiry != 0 {
-			d.snapshot.RetainedRequests.Add(entry, requests.Retention{Expiry: expiry, AuthorHash: input.ReadUint32()})
-			d.snapshot.RetainedRequests.SetNumbers(entry.ID, numbers)
-			return
+		numbers = input.ReadSized()
+		if retention.Expiry = time.Duration(input.ReadUvarint()); retention.Expiry != 0 {
+			retention.AuthorHash = input.ReadUint32()
 		}
-		d.snapshot.Requests.SetNumbers(entry.ID, numbers)
 	}
-	if d.pendingRequests = append(d.pendingRequests, entry); len(d.pendingRequests) == index.GroupLength {
-		d.addPendingRequests()
+	switch {
+	case d.DiscardsRequests:
+	case retention.Expiry != 0:
+		d.snapshot.RetainedRequests.Add(entry, retention)
+		d.snapshot.RetainedRequests.SetNumbers(entry.ID, numbers)
+	default:
+		d.snapshot.Requests.SetNumbers(entry.ID, numbers)
+		if d.pendingRequests = append(d.pendingRequests, entry); len(d.pendingRequests) == index.GroupLength {
+			d.addPendingRequests()
+		}
 	}
 }
 

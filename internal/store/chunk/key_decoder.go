@@ -67,6 +67,9 @@ func (d *Decoder) decodeKey(input *wire.Decoder, keys *decodedKeys, builder *ind
 			revision.Location = index.Location{Segment: segment, Offset: offset}
 		}
 	}
+	if d.hasSecureHashes && size != 0 {
+		copy(revision.SecureHash[:], input.ReadBytes(uint64(len(revision.SecureHash))))
+	}
 	keys.digest += kv.HashRecord(keys.lastKey, revision.GetMetadata(leaseID))
 	builder.AppendKey(keys.lastKey, revision, leaseID)
 	return nil

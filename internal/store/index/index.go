@@ -37,6 +37,8 @@ type Location struct {
 type Revision struct {
 	// These are the fields of kv.Metadata, without the lease.
 	Version, CreateVersion, PutCount, ValueHash uint64
+	// SecureHash is zero if the value is empty, or is from before format version 5 and has not been hashed yet.
+	SecureHash kv.SecureHash
 
 	Location  Location
 	ValueSize uint32
@@ -72,6 +74,9 @@ func (r *Revision) IsLive() bool { return r.PutCount != 0 }
 func (r *Revision) IsValueMissing() bool {
 	return r.ValueSize != 0 && (r.Location.Segment == 0 || r.IsUnreadable)
 }
+
+// IsValueUnhashed reports whether the revision has a value whose SecureHash is unknown.
+func (r *Revision) IsValueUnhashed() bool { return r.ValueSize != 0 && r.SecureHash.IsZero() }
 
 // Index is the multi-version index. Create one with New.
 type Index struct {

@@ -63,7 +63,7 @@ func (x *Index) prefetchKeys(ids []itemID, getKey func(i int) []byte) {
 
 // prefetchItems loads the two or three cache lines that an item with a short key spans.
 func (x *Index) prefetchItems(ids []itemID) {
-	const lineWordCount, itemWordCount = 8, 12
+	const lineWordCount, itemWordCount = 8, 14
 	var sum uint64
 	for _, id := range ids {
 		chunk := x.items.chunks[id/chunkWordCount]

@@ -25,6 +25,8 @@ func (u *Usage) addUsage(other Usage) {
 type Totals struct {
 	Live    Usage
 	Missing Usage // the part of Live whose values are missing
+	// UnhashedCount is the number of values whose Revision.SecureHash is unknown.
+	UnhashedCount int64
 }
 
 // SegmentUsage describes the revisions, the history included, that refer to one segment.
@@ -54,6 +56,9 @@ func (t *usageTable) addTotals(keySize int, revision *Revision, sign int64) {
 	if revision.IsValueMissing() {
 		t.totals.Missing.addRevision(keySize, revision, sign)
 	}
+	if revision.IsValueUnhashed() {
+		t.totals.UnhashedCount += sign
+	}
 }
 
 func (t *usageTable) addSegmentUsage(keySize int, revision *Revision, sign int64) {
@@ -79,6 +84,7 @@ func (t *usageTable) addSegmentUsage(keySize int, revision *Revision, sign int64
 func (t *usageTable) addUsageTable(other *usageTable) {
 	t.totals.Live.addUsage(other.totals.Live)
 	t.totals.Missing.addUsage(other.totals.Missing)
+	t.totals.UnhashedCount += other.totals.UnhashedCount
 	for segment, added := range other.segments {
 		usage := t.segments[segment]
 		usage.addUsage(added.Usage)

@@ -1,5 +1,7 @@
 package index
 
+import "github.com/dosmark/tidemark/internal/model/kv"
+
 // ValueID names one value within one Index, more compactly than its key and
 // version do. It stays unambiguous when the item is reused, because the
 // versions of the item's next key are greater.
@@ -76,6 +78,11 @@ func (x *Index) SetLocation(id ValueID, location Location, storedSize uint32) {
 // SetUnreadable sets IsUnreadable of the value named by id, which must have a location.
 func (x *Index) SetUnreadable(id ValueID, isUnreadable bool) {
 	x.updateValue(id, func(revision *Revision) { revision.IsUnreadable = isUnreadable })
+}
+
+// SetSecureHash sets SecureHash of the value named by id, which must exist and not be empty.
+func (x *Index) SetSecureHash(id ValueID, hash kv.SecureHash) {
+	x.updateValue(id, func(revision *Revision) { revision.SecureHash = hash })
 }
 
 func (x *Index) updateValue(id ValueID, update func(*Revision)) {

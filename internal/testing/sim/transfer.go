@@ -82,6 +82,9 @@ func (p *process) applyTail(encodedBatches [][]byte) (hasSucceeded bool) {
 // openSnapshot runs on source, and returns the step with which p starts to receive.
 func (p *process) openSnapshot(source *process, onInstalled, onFailure func()) func() {
 	export, err := source.store.ExportSnapshot(p.isVoter())
+	if errors.Is(err, store.ErrValuesUnhashed) {
+		return onFailure
+	}
 	p.sim.requireNoError(err, "export a snapshot of "+source.name)
 	source.scheduleStep(exportLifetime, export.Close)
 	return func() { p.receiveSnapshot(source, export, p.store.BeginInstall(), onInstalled, onFailure) }
