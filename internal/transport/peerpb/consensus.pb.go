@@ -85,9 +85,11 @@ type VoterReport struct {
 	ReportsHistoryCoverage bool   `protobuf:"varint,62,opt,name=reports_history_coverage,json=reportsHistoryCoverage,proto3" json:"reports_history_coverage,omitempty"`
 	RestoreId              uint64 `protobuf:"fixed64,58,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	// The sender's own diagnosis, in the first report on the stream after each new one.
-	Diagnosis     *Diagnosis `protobuf:"bytes,60,opt,name=diagnosis,proto3" json:"diagnosis,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Diagnosis *Diagnosis `protobuf:"bytes,60,opt,name=diagnosis,proto3" json:"diagnosis,omitempty"`
+	// Release 0.4.0 never sets it.
+	PrefersOtherRegion bool `protobuf:"varint,70,opt,name=prefers_other_region,json=prefersOtherRegion,proto3" json:"prefers_other_region,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *VoterReport) Reset() {
@@ -512,6 +514,13 @@ func (x *VoterReport) GetDiagnosis() *Diagnosis {
 	return nil
 }
 
+func (x *VoterReport) GetPrefersOtherRegion() bool {
+	if x != nil {
+		return x.PrefersOtherRegion
+	}
+	return false
+}
+
 // VoterAppend encodes consensus.Append.
 type VoterAppend struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -613,7 +622,7 @@ var File_internal_transport_peerpb_consensus_proto protoreflect.FileDescriptor
 
 const file_internal_transport_peerpb_consensus_proto_rawDesc = "" +
 	"\n" +
-	")internal/transport/peerpb/consensus.proto\x12\x10tidemark.peer.v1\x1a)internal/transport/peerpb/diagnosis.proto\x1a'internal/transport/peerpb/history.proto\"\xef\x0f\n" +
+	")internal/transport/peerpb/consensus.proto\x12\x10tidemark.peer.v1\x1a)internal/transport/peerpb/diagnosis.proto\x1a'internal/transport/peerpb/history.proto\"\xa1\x10\n" +
 	"\vVoterReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -676,7 +685,8 @@ const file_internal_transport_peerpb_consensus_proto_rawDesc = "" +
 	"\x18reports_history_coverage\x18> \x01(\bR\x16reportsHistoryCoverage\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18: \x01(\x06R\trestoreId\x129\n" +
-	"\tdiagnosis\x18< \x01(\v2\x1b.tidemark.peer.v1.DiagnosisR\tdiagnosisJ\x04\b8\x109J\x04\b9\x10:\"T\n" +
+	"\tdiagnosis\x18< \x01(\v2\x1b.tidemark.peer.v1.DiagnosisR\tdiagnosis\x120\n" +
+	"\x14prefers_other_region\x18F \x01(\bR\x12prefersOtherRegionJ\x04\b8\x109J\x04\b9\x10:\"T\n" +
 	"\vVoterAppend\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x19\n" +

@@ -49,6 +49,18 @@ func (m *VoterReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PrefersOtherRegion {
+		i--
+		if m.PrefersOtherRegion {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.ReportsHistoryCoverage {
 		i--
 		if m.ReportsHistoryCoverage {
@@ -840,6 +852,9 @@ func (m *VoterReport) SizeVT() (n int) {
 		n += 3
 	}
 	if m.ReportsHistoryCoverage {
+		n += 3
+	}
+	if m.PrefersOtherRegion {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2222,6 +2237,26 @@ func (m *VoterReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReportsHistoryCoverage = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrefersOtherRegion", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PrefersOtherRegion = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -49,9 +49,11 @@ type RosterEntry struct {
 	// For an expired member, the cluster's uptime at its last report.
 	ReportUptimeNanos int64 `protobuf:"varint,13,opt,name=report_uptime_nanos,json=reportUptimeNanos,proto3" json:"report_uptime_nanos,omitempty"`
 	// The number of expired members that this row stands for, or 0 for the row of one member.
-	MergedCount   uint64 `protobuf:"varint,14,opt,name=merged_count,json=mergedCount,proto3" json:"merged_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MergedCount uint64 `protobuf:"varint,14,opt,name=merged_count,json=mergedCount,proto3" json:"merged_count,omitempty"`
+	// The latest format version that the process can read, or 0 for release 0.4.0 and earlier ones.
+	MaxFormatVersion uint32 `protobuf:"varint,15,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RosterEntry) Reset() {
@@ -178,6 +180,13 @@ func (x *RosterEntry) GetReportUptimeNanos() int64 {
 func (x *RosterEntry) GetMergedCount() uint64 {
 	if x != nil {
 		return x.MergedCount
+	}
+	return 0
+}
+
+func (x *RosterEntry) GetMaxFormatVersion() uint32 {
+	if x != nil {
+		return x.MaxFormatVersion
 	}
 	return 0
 }
@@ -644,10 +653,12 @@ type AgentGroup struct {
 	// A consumer has rejected the newest state of the agent's keys.
 	IsRejecting bool `protobuf:"varint,5,opt,name=is_rejecting,json=isRejecting,proto3" json:"is_rejecting,omitempty"`
 	// The agent has no stream to its host, or has sent nothing for 3 s.
-	IsSilent      bool   `protobuf:"varint,6,opt,name=is_silent,json=isSilent,proto3" json:"is_silent,omitempty"`
-	Problem       string `protobuf:"bytes,7,opt,name=problem,proto3" json:"problem,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSilent bool   `protobuf:"varint,6,opt,name=is_silent,json=isSilent,proto3" json:"is_silent,omitempty"`
+	Problem  string `protobuf:"bytes,7,opt,name=problem,proto3" json:"problem,omitempty"`
+	// If is_silent, the whole seconds since the agent's latest report. Release 0.4.0 sends 0.
+	SilenceSeconds uint32 `protobuf:"varint,8,opt,name=silence_seconds,json=silenceSeconds,proto3" json:"silence_seconds,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AgentGroup) Reset() {
@@ -727,6 +738,13 @@ func (x *AgentGroup) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *AgentGroup) GetSilenceSeconds() uint32 {
+	if x != nil {
+		return x.SilenceSeconds
+	}
+	return 0
 }
 
 // LessorPosition says that no mirror with a lease from one process ever again answers a read of a
@@ -1013,7 +1031,9 @@ type ListMembersResponse struct {
 	// The expired members, the latest first.
 	Expired []*FleetMember `protobuf:"bytes,4,rep,name=expired,proto3" json:"expired,omitempty"`
 	// Only a voter sets it.
-	Agents        *FleetAgents `protobuf:"bytes,5,opt,name=agents,proto3" json:"agents,omitempty"`
+	Agents *FleetAgents `protobuf:"bytes,5,opt,name=agents,proto3" json:"agents,omitempty"`
+	// The members of earlier releases that left the roster by being fenced, and have not returned.
+	OutdatedNames []string `protobuf:"bytes,6,rep,name=outdated_names,json=outdatedNames,proto3" json:"outdated_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1079,6 +1099,13 @@ func (x *ListMembersResponse) GetExpired() []*FleetMember {
 func (x *ListMembersResponse) GetAgents() *FleetAgents {
 	if x != nil {
 		return x.Agents
+	}
+	return nil
+}
+
+func (x *ListMembersResponse) GetOutdatedNames() []string {
+	if x != nil {
+		return x.OutdatedNames
 	}
 	return nil
 }
@@ -1843,11 +1870,100 @@ func (*ForwardRegistrationResponse) Descriptor() ([]byte, []int) {
 	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{27}
 }
 
+type DeregisterRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId []byte                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The odd RosterEntry.member_id of the process.
+	MemberId      uint64 `protobuf:"fixed64,2,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeregisterRequest) Reset() {
+	*x = DeregisterRequest{}
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeregisterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeregisterRequest) ProtoMessage() {}
+
+func (x *DeregisterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeregisterRequest.ProtoReflect.Descriptor instead.
+func (*DeregisterRequest) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *DeregisterRequest) GetClusterId() []byte {
+	if x != nil {
+		return x.ClusterId
+	}
+	return nil
+}
+
+func (x *DeregisterRequest) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
+type DeregisterResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeregisterResponse) Reset() {
+	*x = DeregisterResponse{}
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeregisterResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeregisterResponse) ProtoMessage() {}
+
+func (x *DeregisterResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeregisterResponse.ProtoReflect.Descriptor instead.
+func (*DeregisterResponse) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{29}
+}
+
 var File_internal_transport_peerpb_fleet_proto protoreflect.FileDescriptor
 
 const file_internal_transport_peerpb_fleet_proto_rawDesc = "" +
 	"\n" +
-	"%internal/transport/peerpb/fleet.proto\x12\x10tidemark.peer.v1\x1a'internal/transport/peerpb/command.proto\x1a'internal/transport/peerpb/forward.proto\"\xec\x03\n" +
+	"%internal/transport/peerpb/fleet.proto\x12\x10tidemark.peer.v1\x1a'internal/transport/peerpb/command.proto\x1a'internal/transport/peerpb/forward.proto\"\x9a\x04\n" +
 	"\vRosterEntry\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1866,7 +1982,8 @@ const file_internal_transport_peerpb_fleet_proto_rawDesc = "" +
 	"\n" +
 	"is_removed\x18\f \x01(\bR\tisRemoved\x12.\n" +
 	"\x13report_uptime_nanos\x18\r \x01(\x03R\x11reportUptimeNanos\x12!\n" +
-	"\fmerged_count\x18\x0e \x01(\x04R\vmergedCount\"U\n" +
+	"\fmerged_count\x18\x0e \x01(\x04R\vmergedCount\x12,\n" +
+	"\x12max_format_version\x18\x0f \x01(\rR\x10maxFormatVersion\"U\n" +
 	"\vPrefixBound\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12.\n" +
 	"\x13max_staleness_nanos\x18\x02 \x01(\x03R\x11maxStalenessNanos\"[\n" +
@@ -1904,7 +2021,7 @@ const file_internal_transport_peerpb_fleet_proto_rawDesc = "" +
 	"rowVersion\x12\x16\n" +
 	"\x06groups\x18\x05 \x01(\fR\x06groups\"C\n" +
 	"\vAgentGroups\x124\n" +
-	"\x06groups\x18\x01 \x03(\v2\x1c.tidemark.peer.v1.AgentGroupR\x06groups\"\xcd\x01\n" +
+	"\x06groups\x18\x01 \x03(\v2\x1c.tidemark.peer.v1.AgentGroupR\x06groups\"\xf6\x01\n" +
 	"\n" +
 	"AgentGroup\x12\x18\n" +
 	"\aserials\x18\x01 \x03(\rR\aserials\x12\x1d\n" +
@@ -1914,7 +2031,8 @@ const file_internal_transport_peerpb_fleet_proto_rawDesc = "" +
 	"\x06cursor\x18\x04 \x01(\x04R\x06cursor\x12!\n" +
 	"\fis_rejecting\x18\x05 \x01(\bR\visRejecting\x12\x1b\n" +
 	"\tis_silent\x18\x06 \x01(\bR\bisSilent\x12\x18\n" +
-	"\aproblem\x18\a \x01(\tR\aproblem\"\x96\x01\n" +
+	"\aproblem\x18\a \x01(\tR\aproblem\x12'\n" +
+	"\x0fsilence_seconds\x18\b \x01(\rR\x0esilenceSeconds\"\x96\x01\n" +
 	"\x0eLessorPosition\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
@@ -1932,13 +2050,14 @@ const file_internal_transport_peerpb_fleet_proto_rawDesc = "" +
 	"\x13SendReportsResponse\"3\n" +
 	"\x12ListMembersRequest\x12\x1d\n" +
 	"\n" +
-	"member_ids\x18\x01 \x03(\x06R\tmemberIds\"\x84\x02\n" +
+	"member_ids\x18\x01 \x03(\x06R\tmemberIds\"\xab\x02\n" +
 	"\x13ListMembersResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x127\n" +
 	"\amembers\x18\x02 \x03(\v2\x1d.tidemark.peer.v1.FleetMemberR\amembers\x12.\n" +
 	"\x13max_staleness_nanos\x18\x03 \x01(\x03R\x11maxStalenessNanos\x127\n" +
 	"\aexpired\x18\x04 \x03(\v2\x1d.tidemark.peer.v1.FleetMemberR\aexpired\x125\n" +
-	"\x06agents\x18\x05 \x01(\v2\x1d.tidemark.peer.v1.FleetAgentsR\x06agents\"\xd6\x01\n" +
+	"\x06agents\x18\x05 \x01(\v2\x1d.tidemark.peer.v1.FleetAgentsR\x06agents\x12%\n" +
+	"\x0eoutdated_names\x18\x06 \x03(\tR\routdatedNames\"\xd6\x01\n" +
 	"\vFleetAgents\x12Q\n" +
 	"\fstate_counts\x18\x01 \x03(\v2..tidemark.peer.v1.FleetAgents.StateCountsEntryR\vstateCounts\x124\n" +
 	"\x06listed\x18\x02 \x03(\v2\x1c.tidemark.peer.v1.FleetAgentR\x06listed\x1a>\n" +
@@ -1990,11 +2109,18 @@ const file_internal_transport_peerpb_fleet_proto_rawDesc = "" +
 	"\x06update\x18\x01 \x01(\v2\x1d.tidemark.peer.v1.StateUpdateR\x06update\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\fR\tclusterId\"\x1d\n" +
-	"\x1bForwardRegistrationResponse2\xae\x02\n" +
+	"\x1bForwardRegistrationResponse\"O\n" +
+	"\x11DeregisterRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x1b\n" +
+	"\tmember_id\x18\x02 \x01(\x06R\bmemberId\"\x14\n" +
+	"\x12DeregisterResponse2\x87\x03\n" +
 	"\x05Fleet\x12U\n" +
 	"\vSendReports\x12\x1d.tidemark.peer.v1.FleetReport\x1a%.tidemark.peer.v1.SendReportsResponse(\x01\x12Z\n" +
 	"\vListMembers\x12$.tidemark.peer.v1.ListMembersRequest\x1a%.tidemark.peer.v1.ListMembersResponse\x12r\n" +
-	"\x13ForwardRegistration\x12,.tidemark.peer.v1.ForwardRegistrationRequest\x1a-.tidemark.peer.v1.ForwardRegistrationResponse2\x8b\x04\n" +
+	"\x13ForwardRegistration\x12,.tidemark.peer.v1.ForwardRegistrationRequest\x1a-.tidemark.peer.v1.ForwardRegistrationResponse\x12W\n" +
+	"\n" +
+	"Deregister\x12#.tidemark.peer.v1.DeregisterRequest\x1a$.tidemark.peer.v1.DeregisterResponse2\x8b\x04\n" +
 	"\n" +
 	"FleetAdmin\x12`\n" +
 	"\rRemoveMembers\x12&.tidemark.peer.v1.RemoveMembersRequest\x1a'.tidemark.peer.v1.RemoveMembersResponse\x12f\n" +
@@ -2015,7 +2141,7 @@ func file_internal_transport_peerpb_fleet_proto_rawDescGZIP() []byte {
 	return file_internal_transport_peerpb_fleet_proto_rawDescData
 }
 
-var file_internal_transport_peerpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_transport_peerpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_transport_peerpb_fleet_proto_goTypes = []any{
 	(*RosterEntry)(nil),                 // 0: tidemark.peer.v1.RosterEntry
 	(*PrefixBound)(nil),                 // 1: tidemark.peer.v1.PrefixBound
@@ -2045,9 +2171,11 @@ var file_internal_transport_peerpb_fleet_proto_goTypes = []any{
 	(*AllowRejoinResponse)(nil),         // 25: tidemark.peer.v1.AllowRejoinResponse
 	(*ForwardRegistrationRequest)(nil),  // 26: tidemark.peer.v1.ForwardRegistrationRequest
 	(*ForwardRegistrationResponse)(nil), // 27: tidemark.peer.v1.ForwardRegistrationResponse
-	nil,                                 // 28: tidemark.peer.v1.FleetAgents.StateCountsEntry
-	(*CommandHeader)(nil),               // 29: tidemark.peer.v1.CommandHeader
-	(*StateUpdate)(nil),                 // 30: tidemark.peer.v1.StateUpdate
+	(*DeregisterRequest)(nil),           // 28: tidemark.peer.v1.DeregisterRequest
+	(*DeregisterResponse)(nil),          // 29: tidemark.peer.v1.DeregisterResponse
+	nil,                                 // 30: tidemark.peer.v1.FleetAgents.StateCountsEntry
+	(*CommandHeader)(nil),               // 31: tidemark.peer.v1.CommandHeader
+	(*StateUpdate)(nil),                 // 32: tidemark.peer.v1.StateUpdate
 }
 var file_internal_transport_peerpb_fleet_proto_depIdxs = []int32{
 	1,  // 0: tidemark.peer.v1.RosterEntry.prefix_bounds:type_name -> tidemark.peer.v1.PrefixBound
@@ -2060,32 +2188,34 @@ var file_internal_transport_peerpb_fleet_proto_depIdxs = []int32{
 	16, // 7: tidemark.peer.v1.ListMembersResponse.members:type_name -> tidemark.peer.v1.FleetMember
 	16, // 8: tidemark.peer.v1.ListMembersResponse.expired:type_name -> tidemark.peer.v1.FleetMember
 	14, // 9: tidemark.peer.v1.ListMembersResponse.agents:type_name -> tidemark.peer.v1.FleetAgents
-	28, // 10: tidemark.peer.v1.FleetAgents.state_counts:type_name -> tidemark.peer.v1.FleetAgents.StateCountsEntry
+	30, // 10: tidemark.peer.v1.FleetAgents.state_counts:type_name -> tidemark.peer.v1.FleetAgents.StateCountsEntry
 	15, // 11: tidemark.peer.v1.FleetAgents.listed:type_name -> tidemark.peer.v1.FleetAgent
 	0,  // 12: tidemark.peer.v1.FleetMember.entry:type_name -> tidemark.peer.v1.RosterEntry
-	29, // 13: tidemark.peer.v1.RemoveMembersRequest.header:type_name -> tidemark.peer.v1.CommandHeader
-	29, // 14: tidemark.peer.v1.SetMaxStalenessRequest.header:type_name -> tidemark.peer.v1.CommandHeader
-	29, // 15: tidemark.peer.v1.SetPrefixStalenessRequest.header:type_name -> tidemark.peer.v1.CommandHeader
-	29, // 16: tidemark.peer.v1.SetMemberTimeoutRequest.header:type_name -> tidemark.peer.v1.CommandHeader
-	30, // 17: tidemark.peer.v1.ForwardRegistrationRequest.update:type_name -> tidemark.peer.v1.StateUpdate
+	31, // 13: tidemark.peer.v1.RemoveMembersRequest.header:type_name -> tidemark.peer.v1.CommandHeader
+	31, // 14: tidemark.peer.v1.SetMaxStalenessRequest.header:type_name -> tidemark.peer.v1.CommandHeader
+	31, // 15: tidemark.peer.v1.SetPrefixStalenessRequest.header:type_name -> tidemark.peer.v1.CommandHeader
+	31, // 16: tidemark.peer.v1.SetMemberTimeoutRequest.header:type_name -> tidemark.peer.v1.CommandHeader
+	32, // 17: tidemark.peer.v1.ForwardRegistrationRequest.update:type_name -> tidemark.peer.v1.StateUpdate
 	3,  // 18: tidemark.peer.v1.Fleet.SendReports:input_type -> tidemark.peer.v1.FleetReport
 	12, // 19: tidemark.peer.v1.Fleet.ListMembers:input_type -> tidemark.peer.v1.ListMembersRequest
 	26, // 20: tidemark.peer.v1.Fleet.ForwardRegistration:input_type -> tidemark.peer.v1.ForwardRegistrationRequest
-	17, // 21: tidemark.peer.v1.FleetAdmin.RemoveMembers:input_type -> tidemark.peer.v1.RemoveMembersRequest
-	19, // 22: tidemark.peer.v1.FleetAdmin.SetMaxStaleness:input_type -> tidemark.peer.v1.SetMaxStalenessRequest
-	20, // 23: tidemark.peer.v1.FleetAdmin.SetPrefixStaleness:input_type -> tidemark.peer.v1.SetPrefixStalenessRequest
-	22, // 24: tidemark.peer.v1.FleetAdmin.SetMemberTimeout:input_type -> tidemark.peer.v1.SetMemberTimeoutRequest
-	24, // 25: tidemark.peer.v1.FleetAdmin.AllowRejoin:input_type -> tidemark.peer.v1.AllowRejoinRequest
-	11, // 26: tidemark.peer.v1.Fleet.SendReports:output_type -> tidemark.peer.v1.SendReportsResponse
-	13, // 27: tidemark.peer.v1.Fleet.ListMembers:output_type -> tidemark.peer.v1.ListMembersResponse
-	27, // 28: tidemark.peer.v1.Fleet.ForwardRegistration:output_type -> tidemark.peer.v1.ForwardRegistrationResponse
-	18, // 29: tidemark.peer.v1.FleetAdmin.RemoveMembers:output_type -> tidemark.peer.v1.RemoveMembersResponse
-	21, // 30: tidemark.peer.v1.FleetAdmin.SetMaxStaleness:output_type -> tidemark.peer.v1.SetMaxStalenessResponse
-	21, // 31: tidemark.peer.v1.FleetAdmin.SetPrefixStaleness:output_type -> tidemark.peer.v1.SetMaxStalenessResponse
-	23, // 32: tidemark.peer.v1.FleetAdmin.SetMemberTimeout:output_type -> tidemark.peer.v1.SetMemberTimeoutResponse
-	25, // 33: tidemark.peer.v1.FleetAdmin.AllowRejoin:output_type -> tidemark.peer.v1.AllowRejoinResponse
-	26, // [26:34] is the sub-list for method output_type
-	18, // [18:26] is the sub-list for method input_type
+	28, // 21: tidemark.peer.v1.Fleet.Deregister:input_type -> tidemark.peer.v1.DeregisterRequest
+	17, // 22: tidemark.peer.v1.FleetAdmin.RemoveMembers:input_type -> tidemark.peer.v1.RemoveMembersRequest
+	19, // 23: tidemark.peer.v1.FleetAdmin.SetMaxStaleness:input_type -> tidemark.peer.v1.SetMaxStalenessRequest
+	20, // 24: tidemark.peer.v1.FleetAdmin.SetPrefixStaleness:input_type -> tidemark.peer.v1.SetPrefixStalenessRequest
+	22, // 25: tidemark.peer.v1.FleetAdmin.SetMemberTimeout:input_type -> tidemark.peer.v1.SetMemberTimeoutRequest
+	24, // 26: tidemark.peer.v1.FleetAdmin.AllowRejoin:input_type -> tidemark.peer.v1.AllowRejoinRequest
+	11, // 27: tidemark.peer.v1.Fleet.SendReports:output_type -> tidemark.peer.v1.SendReportsResponse
+	13, // 28: tidemark.peer.v1.Fleet.ListMembers:output_type -> tidemark.peer.v1.ListMembersResponse
+	27, // 29: tidemark.peer.v1.Fleet.ForwardRegistration:output_type -> tidemark.peer.v1.ForwardRegistrationResponse
+	29, // 30: tidemark.peer.v1.Fleet.Deregister:output_type -> tidemark.peer.v1.DeregisterResponse
+	18, // 31: tidemark.peer.v1.FleetAdmin.RemoveMembers:output_type -> tidemark.peer.v1.RemoveMembersResponse
+	21, // 32: tidemark.peer.v1.FleetAdmin.SetMaxStaleness:output_type -> tidemark.peer.v1.SetMaxStalenessResponse
+	21, // 33: tidemark.peer.v1.FleetAdmin.SetPrefixStaleness:output_type -> tidemark.peer.v1.SetMaxStalenessResponse
+	23, // 34: tidemark.peer.v1.FleetAdmin.SetMemberTimeout:output_type -> tidemark.peer.v1.SetMemberTimeoutResponse
+	25, // 35: tidemark.peer.v1.FleetAdmin.AllowRejoin:output_type -> tidemark.peer.v1.AllowRejoinResponse
+	27, // [27:36] is the sub-list for method output_type
+	18, // [18:27] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
 	18, // [18:18] is the sub-list for extension extendee
 	0,  // [0:18] is the sub-list for field type_name
@@ -2104,7 +2234,7 @@ func file_internal_transport_peerpb_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_peerpb_fleet_proto_rawDesc), len(file_internal_transport_peerpb_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -22,6 +22,7 @@ const (
 	Fleet_SendReports_FullMethodName         = "/tidemark.peer.v1.Fleet/SendReports"
 	Fleet_ListMembers_FullMethodName         = "/tidemark.peer.v1.Fleet/ListMembers"
 	Fleet_ForwardRegistration_FullMethodName = "/tidemark.peer.v1.Fleet/ForwardRegistration"
+	Fleet_Deregister_FullMethodName          = "/tidemark.peer.v1.Fleet/Deregister"
 )
 
 // FleetClient is the client API for Fleet service.
@@ -37,6 +38,8 @@ type FleetClient interface {
 	ListMembers(ctx context.Context, in *ListMembersRequest, opts ...grpc.CallOption) (*ListMembersResponse, error)
 	// ForwardRegistration makes a voter submit the registration of a member that cannot reach the writer.
 	ForwardRegistration(ctx context.Context, in *ForwardRegistrationRequest, opts ...grpc.CallOption) (*ForwardRegistrationResponse, error)
+	// Deregister makes a voter remove the rows of a process that has stopped serving, and that the caller's certificate name has registered.
+	Deregister(ctx context.Context, in *DeregisterRequest, opts ...grpc.CallOption) (*DeregisterResponse, error)
 }
 
 type fleetClient struct {
@@ -80,6 +83,16 @@ func (c *fleetClient) ForwardRegistration(ctx context.Context, in *ForwardRegist
 	return out, nil
 }
 
+func (c *fleetClient) Deregister(ctx context.Context, in *DeregisterRequest, opts ...grpc.CallOption) (*DeregisterResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DeregisterResponse)
+	err := c.cc.Invoke(ctx, Fleet_Deregister_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // FleetServer is the server API for Fleet service.
 // All implementations must embed UnimplementedFleetServer
 // for forward compatibility.
@@ -93,6 +106,8 @@ type FleetServer interface {
 	ListMembers(context.Context, *ListMembersRequest) (*ListMembersResponse, error)
 	// ForwardRegistration makes a voter submit the registration of a member that cannot reach the writer.
 	ForwardRegistration(context.Context, *ForwardRegistrationRequest) (*ForwardRegistrationResponse, error)
+	// Deregister makes a voter remove the rows of a process that has stopped serving, and that the caller's certificate name has registered.
+	Deregister(context.Context, *DeregisterRequest) (*DeregisterResponse, error)
 	mustEmbedUnimplementedFleetServer()
 }
 
@@ -111,6 +126,9 @@ func (UnimplementedFleetServer) ListMembers(context.Context, *ListMembersRequest
 }
 func (UnimplementedFleetServer) ForwardRegistration(context.Context, *ForwardRegistrationRequest) (*ForwardRegistrationResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ForwardRegistration not implemented")
+}
+func (UnimplementedFleetServer) Deregister(context.Context, *DeregisterRequest) (*DeregisterResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Deregister not implemented")
 }
 func (UnimplementedFleetServer) mustEmbedUnimplementedFleetServer() {}
 func (UnimplementedFleetServer) testEmbeddedByValue()               {}
@@ -176,6 +194,24 @@ func _Fleet_ForwardRegistration_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Fleet_Deregister_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeregisterRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FleetServer).Deregister(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Fleet_Deregister_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FleetServer).Deregister(ctx, req.(*DeregisterRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Fleet_ServiceDesc is the grpc.ServiceDesc for Fleet service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -190,6 +226,10 @@ var Fleet_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ForwardRegistration",
 			Handler:    _Fleet_ForwardRegistration_Handler,
+		},
+		{
+			MethodName: "Deregister",
+			Handler:    _Fleet_Deregister_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
