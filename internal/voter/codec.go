@@ -46,6 +46,7 @@ func encodeReport(report *consensus.Report) *peerpb.VoterReport {
 		LacksOldHistory: report.HistoryCoverage.LacksOldHistory, ReportsHistoryCoverage: !report.HistoryCoverage.IsUnknown,
 		AckHash: ackHash, ForkEpoch: report.ForkEpoch, Branch: []byte(report.Branch),
 		EchoProvenTimestampNs: int64(report.Echo.ProvenTimestamp), ChosenVoter: report.ChosenVoter, HasLateAcks: report.HasLateAcks,
+		PrefersOtherRegion: report.PrefersOtherRegion,
 	}
 }
 
@@ -83,7 +84,7 @@ func decodeReport(m *peerpb.VoterReport) (consensus.Message, error) {
 		Health: consensus.Health{
 			Admitted: m.Admitted, Intact: m.Intact, Failed: m.Failed,
 			Slow: m.SlowDisk, Stalled: m.Stalled, CatchingUp: m.CatchingUp, Stopping: m.Stopping, Isolated: m.Isolated,
-			NeedsWriter: m.NeedsWriter, LacksRequests: m.LacksRequests,
+			NeedsWriter: m.NeedsWriter, LacksRequests: m.LacksRequests, PrefersOtherRegion: m.PrefersOtherRegion,
 			ArchiveState: consensus.ArchiveState{
 				CopiesHistory: m.CopiesHistory, LacksHistorySpace: m.LacksHistorySpace,
 				HistoryCoverage: coverage.Summary{

@@ -57,10 +57,15 @@ func (w *Writer) hasKeptUp(voter batch.Voter) bool {
 }
 
 // isPreferredSuccessor reports whether voter has a better region than the writer, and has outlasted its backoff.
+// One that prefers another region, as during a rolling change of that setting, would hand the role back.
 func (w *Writer) isPreferredSuccessor(voter batch.Voter) bool {
 	p := w.peers.findPeer(voter.Name)
-	return voter.Region == w.preferredRegion && !voter.Transition.IsRemoval() &&
+	return voter.Region == w.preferredRegion && !voter.Transition.IsRemoval() && !p.report.PrefersOtherRegion &&
 		w.hasKeptUp(voter) && w.now >= w.getProgress(p).unqualifiedTime+p.backoff.trialDuration
+}
+
+func (s *baseState) prefersOtherRegion() bool {
+	return s.preferredRegion != "" && s.peers.getRegion(s.self.name) != s.preferredRegion
 }
 
 // findSuccessor returns the name of the best follower that satisfies isEligible, or "":
@@ -158,7 +163,7 @@ func (w *Writer) planHandover() Handover {
 			return w.hasKeptUp(voter) && (canVoteInTime || !w.peers.findPeer(voter.Name).report.NeedsWriter)
 		}
 		return Handover{Successor: w.findSuccessor(isEligible), Reason: "the disk or CPU of writer " + name + " is slow"}
-	case !w.isPinned && w.preferredRegion != "" && w.peers.getRegion(name) != w.preferredRegion:
+	case !w.isPinned && w.prefersOtherRegion():
 		return Handover{Successor: w.findSuccessor(w.isPreferredSuccessor), Reason: "the writer returns to the preferred region " + w.preferredRegion}
 	default:
 		return Handover{}

@@ -162,6 +162,8 @@ type Health struct {
 	Isolated bool
 	// NeedsWriter is true if the voter reaches no quorum without the writer of Epoch.
 	NeedsWriter bool
+	// PrefersOtherRegion is true if the voter has a preferred region, which is not its own.
+	PrefersOtherRegion bool
 	// LacksRequests is Head.LacksRequests.
 	LacksRequests bool
 	ArchiveState

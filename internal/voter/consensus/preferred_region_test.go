@@ -1,11 +1,10 @@
 package consensus
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
+	"github.com/stretchr/testify/require"
 )
 
 func TestVotersThatPreferEachOthersRegionSettleOnOneWriter(t *testing.T) {
@@ -17,9 +16,5 @@ func TestVotersThatPreferEachOthersRegionSettleOnOneWriter(t *testing.T) {
 	}
 	epochCount := len(c.writers)
 	c.advanceTime(30 * time.Second)
-	var err error
-	if handoverCount := len(c.writers) - epochCount; handoverCount > 1 {
-		err = fmt.Errorf("the writer changed %d times in 30 s", handoverCount)
-	}
-	knownbug.ExpectFailure(t, "K898", err, "the writer changed")
+	require.LessOrEqual(t, len(c.writers)-epochCount, 1, "changes of the writer in 30 s")
 }

@@ -77,6 +77,8 @@ func (r *reporter) getHealth(isWriter bool) Health {
 		NeedsWriter:   !r.peers.hasAdmittedQuorum(func(p *peer) bool { return p != writer && r.peers.isConnected(p) }),
 		LacksRequests: r.apply.lacksRequests,
 		ArchiveState:  r.archiveState,
+
+		PrefersOtherRegion: r.prefersOtherRegion(),
 	}
 }
 
