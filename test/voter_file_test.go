@@ -1,17 +1,14 @@
 package test
 
 import (
-	"errors"
 	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/dev/devcluster"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 func TestCorrectedFileEndsAVotersWarning(t *testing.T) {
@@ -28,12 +25,7 @@ func TestCorrectedFileEndsAVotersWarning(t *testing.T) {
 	s.waitForStatus([]string{name}, hasWarning)
 
 	require.NoError(t, os.WriteFile(path, correct, 0o600))
-	time.Sleep(2 * time.Second)
 	s.waitForStatus([]string{name}, func(status *api.NodeStatus) bool {
-		if err = nil; hasWarning(status) {
-			err = errors.New("the voter still warns of its corrected file")
-		}
-		return status.State == "live" // A stale voter gives no such warning.
+		return status.State == "live" && !hasWarning(status) // A stale voter gives no such warning.
 	})
-	knownbug.ExpectFailure(t, "K900", err, "still warns")
 }

@@ -126,6 +126,9 @@ func (f *clientFlags) runWithFleet(ctx context.Context, run func(*transport.Pool
 		probed, _ := replica.SplitExpired(fleet)
 		for _, endpoint := range endpoints {
 			if !slices.ContainsFunc(probed, func(node replica.FleetNode) bool { return node.Peer.Address == endpoint.Peer.Address }) {
+				if endpoint.Err != nil {
+					endpoint.Err = fmt.Errorf("%s; no member has this address, so drop it from --endpoint if its node is gone", rpc.DescribeError(endpoint.Err))
+				}
 				fleet, probed = append(fleet, endpoint), append(probed, endpoint)
 			}
 		}

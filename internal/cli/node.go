@@ -171,7 +171,7 @@ func newVoterCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		settings.Insecure = settings.Insecure || process.insecure
+		settings.Insecure, settings.Path = settings.Insecure || process.insecure, *path
 		if err := settings.Validate(); err != nil {
 			return err
 		}

@@ -27,6 +27,8 @@ type Voter struct {
 	DisableCompression bool    `toml:"disable_compression,omitempty"`
 	History            History `toml:"history,omitempty"`
 	Voters             []Slot  `toml:"voters"`
+	// Path is the file from which a running voter reloads Voters, or empty.
+	Path string `toml:"-"`
 }
 
 // History bounds a voter's archive of saved changes. Zero selects the archive's default.

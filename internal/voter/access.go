@@ -17,8 +17,8 @@ import (
 	"github.com/dosmark/tidemark/internal/voter/sequencer"
 )
 
-// minUnknownReporterCount is the number of unknown voters that must report a replacement if no known one does. A quorum
-// in which no known voter has the replacement has two unknown ones, so the key of one replaced voter need not suffice.
+// minUnknownReporterCount is the number of unknown voters that must report a replacement if no known one does, and
+// the configuration file lacks them. So the key of one replaced voter does not suffice.
 const minUnknownReporterCount = 2
 
 // errDropped makes a stream skip one message. The stream stays open, because its sender may count a moment later.
@@ -56,11 +56,15 @@ func (v *Voter) MayBeJoining(name string) bool {
 			admittedCount++
 		}
 	}
-	if 2*admittedCount <= len(status.Voters) && len(reporterNames) >= minUnknownReporterCount && slices.Contains(reporterNames, name) {
-		return true
+	isConfigured := slices.ContainsFunc(v.getConfiguredVoters(), func(slot config.Slot) bool { return slot.Name == name })
+	if 2*admittedCount <= len(status.Voters) && slices.Contains(reporterNames, name) {
+		// The file vouches for one reporter. An outdated file must not vouch for a voter that is known to be removed.
+		if len(reporterNames) >= minUnknownReporterCount || isConfigured && !slices.Contains(saved.RemovedNames, name) {
+			return true
+		}
 	}
 	// After a start, no voter of the known membership need be left to report the replacements.
-	return !status.Admitted && slices.ContainsFunc(v.options.Config.Voters, func(slot config.Slot) bool { return slot.Name == name })
+	return !status.Admitted && isConfigured
 }
 
 // listReplacementReporters returns the names, known or not, whose latest report counts more replacements than saved.

@@ -98,6 +98,8 @@ type Voter struct {
 	unsyncedSize atomic.Int64
 	// replacementCounts maps the name in a voter's certificate to the Report.ReplacementCount that it sent last.
 	replacementCounts sync.Map
+	// reloadedVoters is nil until runConfigurationReload has read the file.
+	reloadedVoters atomic.Pointer[[]config.Slot]
 	// refusalSecret is never nil. issuedSecret is the one that the latest sequencer got, or nil.
 	refusalSecret, issuedSecret atomic.Pointer[sequencer.RefusalSecret]
 
@@ -220,7 +222,7 @@ func (v *Voter) Run(ctx context.Context) error {
 	})
 
 	group.Go(func() error { return v.runStoreWriter(ctx) })
-	for _, loop := range []func(context.Context){v.runDisk, v.runDiskRecovery, v.runDeferredEvents, v.runStoreSync, v.runSecretSync, v.runMonitor} {
+	for _, loop := range []func(context.Context){v.runDisk, v.runDiskRecovery, v.runDeferredEvents, v.runStoreSync, v.runSecretSync, v.runMonitor, v.runConfigurationReload} {
 		group.Go(func() error {
 			loop(ctx)
 			return nil

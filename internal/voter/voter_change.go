@@ -55,12 +55,12 @@ func (v *Voter) ListConfigurationWarnings() []string {
 	if saved == nil || saved.IsChanging() || v.GetStatus().StaleReason != "" {
 		return nil
 	}
-	differences := listVoterDifferences(v.options.Config.Voters, saved)
+	differences := listVoterDifferences(v.getConfiguredVoters(), saved)
 	if len(differences) == 0 {
 		return nil
 	}
 	return []string{"the voters in the configuration file differ from those in the journal, which are in force (" + strings.Join(differences, "; ") +
-		"); correct the file and restart this voter, or adopt the file with tidemark admin set-voters"}
+		"); correct the file, or adopt the file with tidemark admin set-voters"}
 }
 
 func listVoterDifferences(configured []config.Slot, saved *batch.Membership) (differences []string) {
