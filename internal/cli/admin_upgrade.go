@@ -26,20 +26,21 @@ func newUpgradeCommand() *cobra.Command {
 		Long: `Raise the cluster's format version, after every node runs this release.
 
 It cannot be undone. It is refused while a node in the roster is too old, had
---serve-stale, does not answer or has expired. It cannot ask a removed node, so you attest that
+--serve-stale, does not answer or has expired, and while a node of an earlier release is fenced.
+It cannot ask a removed node, so you attest that
 ` + upgradeAssumption + `.
 On a terminal, the command asks for that.`,
 		Args: cobra.NoArgs,
 	}
 	flags := addClientFlags(command)
 	isAttested := command.Flags().Bool("yes", false, "do not ask for confirmation")
-	acceptsExpired := command.Flags().Bool("accept-expired", false, "proceed although expired nodes are not asked, and may run an earlier release")
+	acceptsExpired := command.Flags().Bool("accept-expired", false, "proceed although expired and fenced nodes are not asked, and may run an earlier release")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		err := flags.runWithFleet(command.Context(), func(_ *transport.Pool, fleet []replica.FleetNode) error {
 			nodes := listNodesToUpgrade(fleet)
 			err := errors.Join(checkNoEntryServesStale(fleet), checkFleetReadsLatestFormat(nodes))
 			if !*acceptsExpired {
-				err = errors.Join(err, checkNoMemberIsExpired(fleet))
+				err = errors.Join(err, checkNoMemberIsExpired(fleet), checkNoFencedMemberIsOutdated(fleet))
 			}
 			if err == nil && !*isAttested && isTerminal(command.InOrStdin()) {
 				err = askForAttestation(command, len(nodes))
@@ -88,6 +89,17 @@ func checkNoMemberIsExpired(fleet []replica.FleetNode) error {
 		return nil
 	}
 	return fmt.Errorf("expired nodes, such as %q, may run an earlier release; reconnect them, run tidemark fleet remove for those that are gone, or pass --accept-expired", expired[0].Peer.Name)
+}
+
+// checkNoFencedMemberIsOutdated is checkNoMemberIsExpired for the members with a staleness bound, which leave no expired row.
+func checkNoFencedMemberIsOutdated(fleet []replica.FleetNode) error {
+	for _, node := range fleet {
+		if node.Status.GetIsVoter() && len(node.OutdatedNames) > 0 {
+			return fmt.Errorf("%d nodes of an earlier release, such as %q, were fenced and have not returned; reconnect and upgrade them, or pass --accept-expired if they are gone",
+				len(node.OutdatedNames), node.OutdatedNames[0])
+		}
+	}
+	return nil
 }
 
 // checkNoEntryServesStale also covers the expired members, which an earlier release could start from their disks (I17).

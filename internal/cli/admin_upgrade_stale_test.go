@@ -16,3 +16,10 @@ func TestExpiredEntryWithServeStaleRefusesTheUpgrade(t *testing.T) {
 	entry.ServesStale = true
 	require.ErrorContains(t, checkNoEntryServesStale(fleet), "fleet remove --data-erased")
 }
+
+func TestFencedNodeOfAnEarlierReleaseRefusesTheUpgrade(t *testing.T) {
+	fleet := []replica.FleetNode{{}, {Status: &peerpb.NodeStatus{IsVoter: true}}}
+	require.NoError(t, checkNoFencedMemberIsOutdated(fleet))
+	fleet[1].OutdatedNames = []string{"edge at host:1"}
+	require.ErrorContains(t, checkNoFencedMemberIsOutdated(fleet), "edge at host:1")
+}

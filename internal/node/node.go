@@ -259,7 +259,10 @@ func (n *Node) Run(ctx context.Context) error {
 		var draining sync.WaitGroup
 		draining.Go(servers.stopServing)
 		servingTasks.Wait()
-		n.roster.Deregister(running) // Only now that no read can begin (I13).
+		// A restored process shares its entry with the original, which may still run.
+		if n.voter == nil || !n.voter.IsRevertError(err) {
+			n.roster.Deregister(running) // Only now that no read can begin (I13).
+		}
 		draining.Wait()
 		stopParts(errShutdown)
 		tasks.Wait()

@@ -1,8 +1,8 @@
 package node_test
 
 import (
+	"encoding/hex"
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 
@@ -10,8 +10,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/serving/auth"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
@@ -27,10 +27,9 @@ func TestRunningVoterThatIsReplacedLeavesTheRoster(t *testing.T) {
 	fleet := peerpb.NewFleetClient(c.connectWith(c.voters[1].TLS, c.voters[0].Listen))
 	listed, err := fleet.ListMembers(testnode.NewContext(t), &peerpb.ListMembersRequest{})
 	require.NoError(t, err)
-	if slices.ContainsFunc(slices.Concat(listed.Members, listed.Expired), func(member *peerpb.FleetMember) bool { return member.Entry.Name == name }) {
-		err = fmt.Errorf("%s stays in the roster", name)
+	for _, member := range slices.Concat(listed.Members, listed.Expired) {
+		require.NotEqual(t, name, member.Entry.Name)
 	}
-	knownbug.ExpectFailure(t, "K876", err, "stays in the roster")
 }
 
 func TestVoterThatMissedAChangeAcceptsTheNewVoterOfItsFile(t *testing.T) {
@@ -45,10 +44,36 @@ func TestVoterThatMissedAChangeAcceptsTheNewVoterOfItsFile(t *testing.T) {
 	for range 3 { // The report is malformed, which the voter notices only if it accepts the sender.
 		err = c.sendReport(c.issueFiles(auth.RoleVoter, "added"), &peerpb.VoterReport{Name: "added", ClusterId: probed.ClusterId, ReplacementCount: 7})
 	}
-	if status.Code(err) == codes.InvalidArgument {
-		err = nil
-	} else {
-		err = errors.New("the voter ignores the new voter")
+	require.Equal(t, codes.InvalidArgument, status.Code(err))
+}
+
+func TestVoterDeregistersOnlyTheCallersOwnProcess(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t)
+	clusterID, err := hex.DecodeString(c.replicaNode.GetService().GetHeader().ClusterID)
+	require.NoError(t, err)
+	connectAs := func(role auth.Role, name string) peerpb.FleetClient {
+		return peerpb.NewFleetClient(c.connectWith(c.issueFiles(role, name), c.voters[1].Listen))
 	}
-	knownbug.ExpectFailure(t, "K875", err, "ignores the new voter")
+	own, entry := connectAs(auth.RoleReplica, "own"), &peerpb.RosterEntry{MemberId: 1, Owner: "replica own"}
+	registration := peerpb.NewStateUpdate(clusterstate.Change{Table: clusterstate.Roster, Key: "location", Value: entry.Encode()})
+	testnode.WaitUntil(t, "the registration is saved", func() bool {
+		_, err := own.ForwardRegistration(testnode.NewContext(t), &peerpb.ForwardRegistrationRequest{Update: registration, ClusterId: clusterID})
+		return err == nil
+	})
+	isListedAfterCall := func(caller peerpb.FleetClient, memberID uint64) bool {
+		testnode.WaitUntil(t, "the call succeeds", func() bool {
+			_, err := caller.Deregister(testnode.NewContext(t), &peerpb.DeregisterRequest{ClusterId: clusterID, MemberId: memberID})
+			return err == nil
+		})
+		listed, err := own.ListMembers(testnode.NewContext(t), &peerpb.ListMembersRequest{})
+		require.NoError(t, err)
+		return slices.ContainsFunc(slices.Concat(listed.Members, listed.Expired), func(member *peerpb.FleetMember) bool { return member.Entry.Owner == entry.Owner })
+	}
+	require.True(t, isListedAfterCall(connectAs(auth.RoleReplica, "other"), 1))
+	require.True(t, isListedAfterCall(connectAs(auth.RoleVoter, "removed"), 1))
+	require.True(t, isListedAfterCall(own, 3))
+	_, err = own.Deregister(testnode.NewContext(t), &peerpb.DeregisterRequest{ClusterId: make([]byte, len(clusterID)), MemberId: 1})
+	require.Equal(t, codes.FailedPrecondition, status.Code(err))
+	require.False(t, isListedAfterCall(own, 1))
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/dosmark/tidemark/internal/model/identity"
+	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/replica/roster"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/serving/forward"
@@ -36,6 +37,7 @@ func (n *Node) newRosterEntry() (roster.Entry, error) {
 	location, err := roster.OpenLocation(roster.LocationOptions{
 		HostName: hostName, AdvertisedHost: advertisedHost, LogicalPath: directory,
 		FS: n.environment.FS, DataDirectory: n.settings.DataDirectory, HasStore: storeErr == nil, NewDirectoryID: cryptorand.Text(),
+		DirectoryStamp: vfs.ReadStamp(n.settings.DataDirectory),
 	})
 	return roster.Entry{
 		Location: location,
@@ -75,6 +77,10 @@ func (n *Node) buildRosterAgent(entry roster.Entry) *roster.Agent {
 		Authenticate: func(ctx context.Context) (identity.Client, error) {
 			caller := auth.GetClient(ctx)
 			return caller, n.permissions.CheckCertificate(caller)
+		},
+		AuthenticateWithoutSlot: func(ctx context.Context) (identity.Client, error) {
+			caller := auth.GetClient(ctx)
+			return caller, n.checkCertificateWithoutSlot(caller)
 		},
 		GetServer:   auth.GetServer,
 		SaveRequest: n.saveRosterRequest,

@@ -46,6 +46,7 @@ var rolesByMethodPrefix = map[string][]auth.Role{
 	"/tidemark.peer.v1.FleetAdmin/":                 {auth.RoleAdministrator},
 	peerpb.Fleet_SendReports_FullMethodName:         nodeRoles,
 	peerpb.Fleet_ForwardRegistration_FullMethodName: nodeRoles,
+	peerpb.Fleet_Deregister_FullMethodName:          nodeRoles,
 	peerpb.Fleet_ListMembers_FullMethodName:         {auth.RoleVoter, auth.RoleReplica, auth.RoleAdministrator},
 	// A client must manage some prefix.
 	peerpb.Admin_GetCommandHeader_FullMethodName: append([]auth.Role{auth.RoleRemover}, managerRoles...),
@@ -209,6 +210,8 @@ func (n *Node) checkCaller(caller identity.Client, target string, allowedRoles [
 		}
 	case target == api.Tidemark_StreamWrites_FullMethodName, strings.HasPrefix(target, consensusPrefix):
 		// These check each message, so that a client gets an outcome, and a replaced voter learns of its replacement.
+	case target == peerpb.Fleet_Deregister_FullMethodName:
+		err = n.checkCertificateWithoutSlot(caller)
 	default:
 		err = n.permissions.CheckCertificate(caller)
 	}
@@ -217,6 +220,14 @@ func (n *Node) checkCaller(caller identity.Client, target string, allowedRoles [
 	}
 	n.permissions.RecordDenial(caller, err)
 	return err
+}
+
+// checkCertificateWithoutSlot is auth.Permissions.CheckCertificate, except that it accepts a voter which has lost its slot.
+func (n *Node) checkCertificateWithoutSlot(caller identity.Client) error {
+	if n.permissions == nil {
+		return nil
+	}
+	return n.permissions.GetPolicy().CheckCertificate(caller)
 }
 
 // requireRole puts the caller's identity in the request's context. With TLS it refuses any role outside roles.

@@ -43,6 +43,8 @@ type VoterRole interface {
 	SetArchiveState(copiesHistory, lacksHistorySpace bool, summary coverage.Summary)
 	// IsPromoted reports whether the voter counts toward the quorum.
 	IsPromoted() bool
+	// IsRevertError reports whether err, a result of Run, says that the process was restored from a memory snapshot.
+	IsRevertError(err error) bool
 	GetIncarnation() batch.Incarnation
 	GetSafeTime() time.Duration
 	GetFlowStatus() flowlimit.Status

@@ -35,6 +35,8 @@ type FleetNode struct {
 	Member *peerpb.FleetMember
 	// Agents is what a voter knows about the agents, and nil for any other node.
 	Agents *peerpb.FleetAgents
+	// OutdatedNames is that field of a voter's peerpb.ListMembersResponse.
+	OutdatedNames []string
 }
 
 // SplitExpired separates the expired members, which a walk lists last and does not probe, from the other nodes.
@@ -171,7 +173,7 @@ func fetchRoster(ctx context.Context, pool *transport.Pool, nodes []FleetNode) *
 	callNodes(ctx, pool, nodes, func(ctx context.Context, index int) error {
 		return pool.UseConnection(nodes[index].Peer.Address, func(connection *grpc.ClientConn) (err error) {
 			responses[index], err = peerpb.NewFleetClient(connection).ListMembers(ctx, &peerpb.ListMembersRequest{})
-			nodes[index].Agents = responses[index].GetAgents()
+			nodes[index].Agents, nodes[index].OutdatedNames = responses[index].GetAgents(), responses[index].GetOutdatedNames()
 			return err
 		})
 	})

@@ -33,6 +33,8 @@ type Features struct {
 	HasAgents bool
 	// HasSchemas: every node validates the values that it forwards against the schemas of their prefixes.
 	HasSchemas bool
+	// HasMemberFormatVersions: every release that reads the journal states its latest format version when it registers.
+	HasMemberFormatVersions bool
 }
 
 // GetFeatures returns what every node of the cluster understands.
@@ -54,5 +56,7 @@ func (c Cluster) GetFeatures() Features {
 		HasMirrorLeases:     isVersion4,
 		HasAgents:           isVersion4,
 		HasSchemas:          isVersion4,
+
+		HasMemberFormatVersions: c.FormatVersion > FormatVersion4,
 	}
 }

@@ -3,6 +3,7 @@ package voternode
 
 import (
 	"context"
+	"errors"
 
 	"google.golang.org/grpc"
 
@@ -86,6 +87,8 @@ func (r role) IsPromoted() bool {
 	health := r.GetStatus().Health
 	return health.Admitted && !health.Failed
 }
+
+func (role) IsRevertError(err error) bool { return errors.Is(err, consensus.ErrReverted) }
 
 func (r role) GetIncarnation() batch.Incarnation { return r.GetStatus().Incarnation }
 

@@ -53,6 +53,8 @@ type Options struct {
 	Clock clock.Clock
 	// Authenticate returns the caller of a gRPC method, or an error if its certificate no longer counts.
 	Authenticate func(context.Context) (identity.Client, error)
+	// AuthenticateWithoutSlot is Authenticate, except that it accepts a voter which has lost its slot.
+	AuthenticateWithoutSlot func(context.Context) (identity.Client, error)
 	// GetServer returns the identity of the gRPC peer in a context, which is a server.
 	GetServer func(context.Context) identity.Client
 	// SaveRequest returns once the store has applied request. reportIndex is its batch, if it has a ReportRecipient.
@@ -99,7 +101,7 @@ type Agent struct {
 	// a timeout or an expiry, and each scans the roster. Only one then queues ahead of other callers (I12).
 	lateResultMutex sync.Mutex
 
-	// unresolvedRegistration is the latest registration, if its outcome is unknown. KeepRegistered leaves it for Deregister.
+	// unresolvedRegistration is the latest registration with an unknown outcome, unless a later one was saved. KeepRegistered leaves it for Deregister.
 	unresolvedRegistration *peerpb.StateUpdate
 }
 
@@ -330,7 +332,7 @@ func (a *Agent) ListMembers() (response *peerpb.ListMembersResponse) {
 		head := a.positions.head
 		response = &peerpb.ListMembersResponse{
 			Index: head.Index, MaxStalenessNanos: int64(GetSettings(head.State).MaxStaleness),
-			Members: a.positions.ListMembers(now), Expired: a.positions.ListExpired(),
+			Members: a.positions.ListMembers(now), Expired: a.positions.ListExpired(), OutdatedNames: listOutdatedNames(head.State),
 		}
 	})
 	if !a.options.Entry.IsVoter {

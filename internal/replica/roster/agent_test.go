@@ -78,9 +78,10 @@ func (v *testVoter) newAgent(entry *peerpb.RosterEntry, saveRequest func(context
 			_, err := v.admin.agent.options.SaveRequest(ctx, Request{StateUpdate: update, Client: testAdministrator})
 			return false, err
 		},
-		Authenticate: func(context.Context) (identity.Client, error) { return testAdministrator, nil },
-		GetServer:    func(context.Context) identity.Client { return identity.Client{} },
-		GetParents:   func() ([]*peerpb.Peer, bool) { return nil, false },
+		Authenticate:            func(context.Context) (identity.Client, error) { return testAdministrator, nil },
+		AuthenticateWithoutSlot: func(context.Context) (identity.Client, error) { return testAdministrator, nil },
+		GetServer:               func(context.Context) identity.Client { return identity.Client{} },
+		GetParents:              func() ([]*peerpb.Peer, bool) { return nil, false },
 	})
 }
 
@@ -214,6 +215,7 @@ func TestStopRemovesAnEntryThatTheStoreHasNotReceived(t *testing.T) {
 		stop()
 		return 0, context.DeadlineExceeded
 	})
+	v.clock.Advance(time.Minute) // The voter shares the lagging store, so it is stale and removes nothing.
 	replica.KeepRegistered(running)
 	require.Equal(t, 1, v.journal.GetCluster().State.GetRows(clusterstate.Roster).GetCount())
 	replica.Deregister(t.Context())

@@ -55,6 +55,7 @@ func (t *PositionTable) PlanEvictions(now time.Duration, random *rand.Rand) (upd
 		}),
 		buildUpdates(t.head.State, fenced, func(change update, s *slot) { t.completeEviction(change, s, now) }),
 		t.planMerge(),
+		t.planOutdatedRemovals(),
 		t.planLessorEvictions(now, random),
 		t.planAgentExpiries(memberTimeout),
 	)
@@ -101,5 +102,7 @@ func (t *PositionTable) completeEviction(change update, s *slot, now time.Durati
 		expired := proto.CloneOf(s.RosterEntry)
 		expired.ReportUptimeNanos = int64(t.head.Uptime - (now - s.record.activeTime))
 		change.setEntry(clusterstate.ExpiredMembers, s.Location, expired)
+	} else if !s.IsRemoved {
+		t.recordIfOutdated(change, s.Entry)
 	}
 }

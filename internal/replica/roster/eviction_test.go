@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/kv"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
@@ -74,18 +72,29 @@ func TestMemberWithABoundIsFencedForGood(t *testing.T) {
 	require.False(t, member.GetRegistration().IsListed)
 }
 
-// admin upgrade is refused only for a member that has a row.
 func TestSilentMemberWithABoundStaysKnownBeforeAnUpgrade(t *testing.T) {
 	j := newTestJournal(t)
 	j.setBound(10 * time.Second)
-	j.registerMember(j.newMember("a"))
-	j.requireRowCounts(1, 0)
-	j.runWriter(time.Minute)
-	var err error
-	if rosterCount, expiredCount := j.getRowCounts(); rosterCount+expiredCount == 0 {
-		err = errors.New("the member has no row")
+	fenceEarlierMember := func() {
+		entry := &peerpb.RosterEntry{MemberId: 3, Name: "earlier", Address: "host:1", MaxStalenessNanos: int64(10 * time.Second)}
+		j.applyUpdate(peerpb.NewStateUpdate(clusterstate.Change{Table: clusterstate.Roster, Key: "earlier", Value: entry.Encode()}))
+		j.runWriter(time.Minute)
+		j.requireRowCounts(0, 0)
+		require.Equal(t, []string{"earlier at host:1"}, listOutdatedNames(j.head.State))
+		require.NoError(t, j.getResult(j.startConfirmation()).Err)
 	}
-	knownbug.ExpectFailure(t, "K1049", err, "has no row")
+	j.registerMember(j.newMember("current"))
+	fenceEarlierMember()
+
+	upgraded := j.newMember("earlier")
+	upgraded.options.Entry.Address = "host:1"
+	j.runWriter(time.Second, j.registerMember(upgraded))
+	require.Empty(t, listOutdatedNames(j.head.State), "after the member's return")
+
+	fenceEarlierMember()
+	j.head.FormatVersion = batch.LatestFormatVersion
+	j.runWriter(time.Second)
+	require.Empty(t, listOutdatedNames(j.head.State), "after the upgrade")
 }
 
 func TestMemberTakesNoProofOnceItsEvictionHasBegun(t *testing.T) {

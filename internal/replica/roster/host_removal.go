@@ -17,8 +17,7 @@ const agentSilenceWait = minMissedCount*heartbeatInterval + 2*heartbeatInterval
 // MaxUnnamedRemovalCount bounds the agents that a removal without names takes, within the size of one update. The caller repeats it for the others.
 const MaxUnnamedRemovalCount = 4000
 
-// selectAgents returns the rows of agents that removal removes, and the names that it has to refuse. Several agents can share a name,
-// and only the silent ones are removed. The silence of an agent that has not expired is known only to be shorter than the member timeout.
+// selectAgents returns the rows of agents that removal removes, and the named agents that are running and share no name with such a row.
 func (t *PositionTable) selectAgents(removal Removal) (rows []removedRow, runningNames []string) {
 	isNamed, isRemoved := map[string]bool{}, map[string]bool{}
 	for _, name := range removal.Names {
@@ -30,10 +29,7 @@ func (t *PositionTable) selectAgents(removal Removal) (rows []removedRow, runnin
 			if len(removal.Names) > 0 && !isNamed[name] {
 				return true
 			}
-			state, silence := t.getCurrentState(row), SilenceTimeout
-			if state == AgentExpired {
-				silence = max(t.head.Uptime-time.Duration(row.ReportUptimeNanos), silence)
-			}
+			state, silence := t.getCurrentState(row), t.getAgentSilence(row)
 			switch {
 			case silence < time.Duration(removal.SilentForNanos), len(removal.Names) == 0 && len(rows) == MaxUnnamedRemovalCount:
 			case state == AgentSilent || state == AgentExpired:
@@ -45,6 +41,16 @@ func (t *PositionTable) selectAgents(removal Removal) (rows []removedRow, runnin
 		})
 	}
 	return rows, slices.DeleteFunc(runningNames, func(name string) bool { return isRemoved[name] })
+}
+
+// getAgentSilence returns a lower bound of the silence of an agent that is silent or has expired.
+func (t *PositionTable) getAgentSilence(row *agentRow) time.Duration {
+	if row.IsExpired() {
+		return max(t.head.Uptime-time.Duration(row.ReportUptimeNanos), SilenceTimeout)
+	}
+	group, _ := row.getGroup()
+	hostSilence := time.Duration(t.countMissedHeartbeats(row.host)-1) * heartbeatInterval
+	return max(time.Duration(group.GetSilenceSeconds())*time.Second, hostSilence, SilenceTimeout)
 }
 
 func newRunningAgentError(name string) error {

@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -44,11 +43,8 @@ func (a *Agent) registerThroughFollower(ctx context.Context) error {
 // ForwardRegistration applies the writer's rule for a replica's updates itself, because the writer trusts a voter with every entry.
 func (s fleetServer) ForwardRegistration(ctx context.Context, request *peerpb.ForwardRegistrationRequest) (*peerpb.ForwardRegistrationResponse, error) {
 	a, head, submitted := s.agent, s.agent.options.Store.GetHead(), request.Update
-	if err := (adminServer{agent: a}).checkIsVoter(); err != nil {
+	if err := s.checkIsVoterOf(request.ClusterId); err != nil {
 		return nil, err
-	}
-	if !bytes.Equal(request.ClusterId, head.ClusterID[:]) {
-		return nil, status.Errorf(codes.FailedPrecondition, "cluster_id is %.16x, expected %v", request.ClusterId, head.ClusterID)
 	}
 	if err := validateRegistration(submitted); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/replica/roster/ownership"
 	"github.com/dosmark/tidemark/internal/store"
@@ -26,7 +27,7 @@ func (m *Member) NewRegistration(head *store.Head) *peerpb.StateUpdate {
 		return nil
 	}
 	entry := proto.CloneOf(m.options.Entry.RosterEntry)
-	entry.Owner = state.owner
+	entry.Owner, entry.MaxFormatVersion = state.owner, batch.LatestFormatVersion
 	entry.MaxStalenessNanos, entry.PrefixBounds = int64(state.settings.MaxStaleness), state.settings.PrefixBounds
 
 	change := newUpdate(head.State)

@@ -102,7 +102,9 @@ func (a *Agent) submitRegistration(ctx context.Context) error {
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { clock.Sleep(extended, deregistrationTimeout); cancel() })()
 	err := a.submitRequest(extended, Request{StateUpdate: update})
-	if a.unresolvedRegistration = nil; err != nil && !errors.Is(err, ErrRefused) {
+	if err == nil {
+		a.unresolvedRegistration = nil
+	} else if !errors.Is(err, ErrRefused) {
 		a.unresolvedRegistration = update
 	}
 	// A node that was never listed is starting, and needs the writer for its first barrier anyway.
@@ -126,10 +128,22 @@ func (a *Agent) submitRequest(ctx context.Context, request Request) error {
 const deregistrationTimeout = 2 * time.Second
 
 // Deregister removes the entry. KeepRegistered must have returned, and the node must have stopped serving for good.
+// The end of ctx means that SaveRequest no longer works.
 func (a *Agent) Deregister(ctx context.Context) {
+	if err := a.submitDeregistration(ctx); a.unresolvedRegistration == nil && err == nil {
+		return
+	}
+	if err := a.deregisterThroughVoters(context.WithoutCancel(ctx)); err != nil {
+		a.options.Logger.Warn("unless its removal was saved, the node stays in the roster until it starts again with this data directory, "+
+			"or you run tidemark fleet remove", "error", err)
+	}
+}
+
+// submitDeregistration removes the rows that the node's own store shows.
+func (a *Agent) submitDeregistration(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, deregistrationTimeout)
 	defer cancel()
-	// A node that receives no batch is cut off, or the whole cluster is stopping.
+	// A node that receives no batch is cut off or has a failed disk, or the whole cluster is stopping.
 	startIndex := a.options.Store.GetHead().Index
 	defer time.AfterFunc(liveness.SilenceTimeout, func() {
 		if a.options.Store.GetHead().Index == startIndex {
@@ -141,9 +155,7 @@ func (a *Agent) Deregister(ctx context.Context) {
 	removals.Go(func() error { return a.removeFormerEntries(ctx, false) })
 	removals.Go(func() error { return a.revertUnresolvedRegistration(ctx) })
 	removals.Go(func() error { return a.submitLessorUpdate(ctx) })
-	if err := removals.Wait(); err != nil {
-		a.options.Logger.Warn("unless its removal was saved, the node stays in the roster until it starts again or expires", "error", err)
-	}
+	return removals.Wait()
 }
 
 func (a *Agent) removeOwnEntry(ctx context.Context) error {
@@ -170,6 +182,9 @@ func (a *Agent) revertUnresolvedRegistration(ctx context.Context) error {
 		removal.removeEntry(clusterstate.Roster, Location(location))
 	}
 	err := a.submitRequest(ctx, Request{StateUpdate: removal.StateUpdate})
+	if err == nil {
+		a.unresolvedRegistration = nil
+	}
 	if errors.Is(err, ErrRefused) {
 		return a.removeOwnEntry(ctx) // A change of the writer may have refused it, and the store has then caught up.
 	}

@@ -44,17 +44,12 @@ func (r Removal) selectsEntry(entry *peerpb.RosterEntry, silence time.Duration) 
 	return !isPlaceholder && silence >= time.Duration(r.SilentForNanos)
 }
 
-// PlanRemoval returns an error if removal must be refused. Several entries can share a name, and only the silent ones are removed.
+// PlanRemoval returns an error if removal must be refused. Several nodes and agents can share a name, and only the silent ones are removed.
 func (t *PositionTable) PlanRemoval(removal Removal, now time.Duration, random *rand.Rand) (RemovalPlan, error) {
 	rows, err := t.selectRows(removal, now)
 	if err != nil {
 		return RemovalPlan{}, err
 	}
-	agentRows, runningNames := t.selectAgents(removal)
-	if len(runningNames) > 0 {
-		return RemovalPlan{}, newRunningAgentError(runningNames[0])
-	}
-	rows = append(rows, agentRows...)
 	for _, row := range rows {
 		switch {
 		case row.table == clusterstate.Roster && row.IsPlaceholder() && !removal.MayRemovePlaceholders:
@@ -115,12 +110,21 @@ func (t *PositionTable) selectRows(removal Removal, now time.Duration) (rows []r
 			rows = append(rows, removedRow{clusterstate.ExpiredMembers, m.Entry})
 		}
 	}
-	for _, name := range runningNames {
-		if len(removal.Names) > 0 && !slices.ContainsFunc(rows, func(row removedRow) bool { return row.Name == name }) {
-			return nil, fmt.Errorf("node %q is running; it leaves the roster when it is stopped", name)
-		}
+	if err := removal.checkAttestation(rows, runningNames); err != nil {
+		return nil, err
 	}
-	return rows, removal.checkAttestation(rows, runningNames)
+	agentRows, runningAgentNames := t.selectAgents(removal)
+	rows = append(rows, agentRows...)
+	isBlocking := func(name string) bool {
+		return len(removal.Names) > 0 && !slices.ContainsFunc(rows, func(row removedRow) bool { return row.Name == name })
+	}
+	if index := slices.IndexFunc(runningNames, isBlocking); index >= 0 {
+		return nil, fmt.Errorf("node %q is running; it leaves the roster when it is stopped", runningNames[index])
+	}
+	if index := slices.IndexFunc(runningAgentNames, isBlocking); index >= 0 {
+		return nil, newRunningAgentError(runningAgentNames[index])
+	}
+	return rows, nil
 }
 
 // checkAttestation refuses IsDataErased for a name that has several rows with ServesStale and no running process, unless

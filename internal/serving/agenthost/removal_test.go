@@ -1,7 +1,6 @@
 package agenthost
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/replica/roster"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
@@ -27,10 +25,22 @@ func TestRemovalBySilenceTakesAnAgentThatHasNotExpired(t *testing.T) {
 	c.settle()
 	plan, err := c.planRemoval(&peerpb.RemoveMembersRequest{SilentForNanos: int64(10 * time.Second)})
 	require.NoError(t, err)
-	if len(plan.RemovedNames) == 0 {
-		err = errors.New("the removal keeps an agent that has been silent for 1m")
+	require.Equal(t, []string{"dead"}, plan.RemovedNames)
+	plan, err = c.planRemoval(&peerpb.RemoveMembersRequest{SilentForNanos: int64(2 * time.Minute)})
+	require.NoError(t, err)
+	require.Empty(t, plan.RemovedNames)
+}
+
+func TestRemovalBySilenceTakesTheAgentOfASilentHost(t *testing.T) {
+	c := newTestCluster(t)
+	c.appendBatch(peerpb.DecodeStateRows(roster.NewMemberTimeoutUpdate(0, 1).Changes)...)
+	c.addHost().startAgent("dead", "a/")
+	c.passHeartbeats(20)
+	for silentFor, expected := range map[time.Duration][]string{10 * time.Second: {"dead"}, 30 * time.Second: nil} {
+		plan, err := c.planRemoval(&peerpb.RemoveMembersRequest{SilentForNanos: int64(silentFor)})
+		require.NoError(t, err)
+		require.Equal(t, expected, plan.RemovedNames)
 	}
-	knownbug.ExpectFailure(t, "K879", err, "keeps an agent")
 }
 
 func TestRunningAgentDoesNotBlockTheRemovalOfANodeWithItsName(t *testing.T) {
@@ -38,6 +48,7 @@ func TestRunningAgentDoesNotBlockTheRemovalOfANodeWithItsName(t *testing.T) {
 	c.addHost().startAgent("edge", "a/")
 	c.appendBatch(clusterstate.Change{Table: clusterstate.ExpiredMembers, Key: "edge", Value: (&peerpb.RosterEntry{MemberId: 3, Name: "edge"}).Encode()})
 	c.settle()
-	_, err := c.planRemoval(&peerpb.RemoveMembersRequest{Names: []string{"edge"}})
-	knownbug.ExpectFailure(t, "K881", err, `agent "edge" is running`)
+	plan, err := c.planRemoval(&peerpb.RemoveMembersRequest{Names: []string{"edge"}})
+	require.NoError(t, err)
+	require.Equal(t, []clusterstate.Change{{Table: clusterstate.ExpiredMembers, Key: "edge"}}, peerpb.DecodeStateRows(plan.Update.Changes))
 }

@@ -16,6 +16,7 @@ const maxProblemCount = 8
 type condition struct {
 	confirmed                        position
 	isLagging, isRejecting, isSilent bool
+	silenceSeconds                   uint32
 	problem                          string
 }
 
@@ -58,6 +59,9 @@ func (h *Host) reviewRows(now time.Duration) {
 func (h *Host) reviewRow(row *hostedRow, now time.Duration) (current condition) {
 	s := row.session
 	current.isSilent = s == nil || now-row.reportTime > roster.SilenceTimeout
+	if current.isSilent {
+		current.silenceSeconds = uint32((now - row.reportTime) / time.Second)
+	}
 	if s != nil {
 		requiredIndex := max(s.registrationIndex, s.stream.GetLastChangeIndex())
 		if s.activated.index >= requiredIndex {
@@ -91,7 +95,7 @@ func (l *groupList) addAgent(serial uint32, current condition) {
 	if group == nil {
 		group = &peerpb.AgentGroup{
 			IsLagging: current.isLagging, Index: current.confirmed.index, Cursor: current.confirmed.cursor,
-			IsRejecting: current.isRejecting, IsSilent: current.isSilent, Problem: current.problem,
+			IsRejecting: current.isRejecting, IsSilent: current.isSilent, SilenceSeconds: current.silenceSeconds, Problem: current.problem,
 		}
 		if l.groups == nil {
 			l.groups = map[condition]*peerpb.AgentGroup{}

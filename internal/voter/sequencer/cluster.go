@@ -1,9 +1,12 @@
 package sequencer
 
 import (
+	"cmp"
+
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/lease"
+	"github.com/dosmark/tidemark/internal/replica/roster/ownership"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
@@ -17,7 +20,7 @@ func (s *Sequencer) orderStateUpdate(update *peerpb.StateUpdate, client *peerpb.
 		return batch.OutcomeForbidden, []byte(err.Error())
 	}
 	rows := peerpb.DecodeStateRows(update.Changes)
-	if err := s.agentQuota.CheckUpdate(s.builder.GetCluster(), rows); err != nil {
+	if err := cmp.Or(ownership.CheckFormatVersions(s.builder.GetCluster(), rows), s.agentQuota.CheckUpdate(s.builder.GetCluster(), rows)); err != nil {
 		return batch.OutcomeForbidden, []byte(err.Error())
 	}
 	if update.GrantEdit != nil {
