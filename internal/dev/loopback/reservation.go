@@ -9,6 +9,8 @@ package loopback
 import (
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"net/netip"
 	"os"
 	"syscall"
@@ -26,8 +28,15 @@ func GetAddress(port uint16) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), port)
 }
 
-// ReserveAnyPort reserves a port that the kernel selects.
+// ReserveAnyPort prefers a port above Linux's default ephemeral range. A node binds the same port
+// for UDP, which no reservation can hold, and within that range the kernel may assign it to any socket.
 func ReserveAnyPort() (*Reservation, error) {
+	const firstPort, maxAttemptCount = 61_000, 100
+	for range maxAttemptCount {
+		if reservation, err := ReserveUnusedPort(firstPort + rand.N[uint16](math.MaxUint16-firstPort)); !errors.Is(err, syscall.EADDRINUSE) {
+			return reservation, err
+		}
+	}
 	return ReserveUnusedPort(0)
 }
 

@@ -32,7 +32,7 @@ func TestReservedPortAdmitsItsServerButNoOtherReservation(t *testing.T) {
 func TestKernelNeverAssignsAReservedPort(t *testing.T) {
 	isReserved := map[string]bool{}
 	for range 200 {
-		reservation, err := ReserveAnyPort()
+		reservation, err := ReserveUnusedPort(0)
 		require.NoError(t, err)
 		defer reservation.Release()
 		isReserved[reservation.Address] = true
@@ -51,4 +51,13 @@ func TestSavedAddressMustBeALoopbackPort(t *testing.T) {
 		_, err := ReserveSavedAddress(address)
 		require.ErrorContains(t, err, "127.0.0.1:PORT")
 	}
+}
+
+// K1172: a node binds the same port for UDP, which the kernel may have assigned although the TCP port is reserved.
+func TestReservedPortIsOutsideTheDefaultEphemeralRange(t *testing.T) {
+	const lastEphemeralPort = 60_999
+	reservation, err := ReserveAnyPort()
+	require.NoError(t, err)
+	defer reservation.Release()
+	require.Greater(t, int(netip.MustParseAddrPort(reservation.Address).Port()), lastEphemeralPort)
 }

@@ -195,13 +195,17 @@ func (r limitingRegistrar) RegisterService(description *grpc.ServiceDesc, implem
 
 // wrapMethod is no interceptor, because gRPC runs those after it has decoded the request.
 func (l *Limiter) wrapMethod(name string, handler grpc.MethodHandler) grpc.MethodHandler {
+	// A call with heartbeats has passed limitStream, and must not change the compressor, which their timer reads.
+	hasHeartbeats := strings.HasPrefix(name, "/"+api.Tidemark_ServiceDesc.ServiceName+"/")
 	return func(server any, ctx context.Context, receive func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
 		call, err := beginHandler(ctx)
 		if err != nil {
 			return nil, err
 		}
 		defer call.endHandler()
-		disableResponseCompression(ctx)
+		if !hasHeartbeats {
+			disableResponseCompression(ctx)
+		}
 		var requestSize int
 		select {
 		case requestSize = <-call.requestSize:
@@ -226,7 +230,11 @@ func (l *Limiter) wrapMethod(name string, handler grpc.MethodHandler) grpc.Metho
 }
 
 func (l *Limiter) limitStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	if l.callPools[info.FullMethod] != l.controller.StreamingCalls {
+	pool, isClientMethod := l.callPools[info.FullMethod]
+	if isClientMethod {
+		disableResponseCompression(stream.Context())
+	}
+	if pool != l.controller.StreamingCalls {
 		return handler(server, stream)
 	}
 	call, err := beginHandler(stream.Context())
@@ -234,7 +242,6 @@ func (l *Limiter) limitStream(server any, stream grpc.ServerStream, info *grpc.S
 		return err
 	}
 	defer call.endHandler()
-	disableResponseCompression(stream.Context())
 	return handler(server, &limitedStream{ServerStream: stream, call: call, method: info.FullMethod})
 }
 
