@@ -8,17 +8,36 @@ A strict comparison is no answer. Equal archives end their files at different cu
 
 ## The rule
 
-Each voter reports two extents (`model/coverage`):
+A voter may leave if each change that it may have is outside its own limits, or in an intact file of a running voter that remains (`coverage.Summary.IsCoveredBy`).
+Each voter reports the exact spans of its intact and of its damaged files, and its limits. The writer subtracts, and needs evidence for every cursor:
 
-- **Required:** its oldest cursor, and the size and the age at which it drops changes itself.
-- **Held:** the oldest cursor and the size of the part that lacks nothing which another voter may have, and its `duration` if it lacks only expired changes.
+| Question | Answer |
+|---|---|
+| What may a running voter have? | Its spans, and all later changes |
+| What may any other voter have? | Every change, except those that no voter had when all of them answered. Its last report gives only its limits. Without a report it has none |
+| What is outside its limits? | What is purged, what has expired on a voter whose `duration` is at least as long, and what precedes as many bytes as it would keep in any voter's archive |
+| What does a remaining voter have? | Its intact files, and what it will archive from its store. A damaged file counts only after a merge with every other voter's copy |
 
-An archive covers another if it has that one's oldest change, or holds as much as one of that one's limits allows.
 An archive that is not full therefore gets no tolerance. A full one gets two files, which is 0.4% of 30 GiB and an eighth of an archive under 1 GiB. If the free space limits it, it gets at least an eighth.
 Equal archives are both full or both whole, so they cover each other at any rate of writes and with any lag.
 
-A leaving voter without a report is covered only by an archive that has dropped nothing ([K1044](bugs/K1044-K1045-voter-without-a-report-is-removed.md)).
-A remaining voter that has the oldest change of a running, leaving voter covers what that one covers ([K1047](bugs/K1047-dead-voter-blocks-its-removal.md)).
+A voter of 0.4.0 reports nothing, so the upgraded voters list its files once a second ([K1048](bugs/K1048-first-upgraded-voter-cannot-be-removed.md)). That shows what it covers.
+
+`--abandon-history` applies only to the leaving voters that are down or run 0.4.0, if there is one. It waived every check before, so an operator who gave up a dead voter's history also lost what the new voters had not copied from the running ones.
+
+### The earlier rule
+
+Each voter reduced its archive to one extent that it required and one that it held. The held extent depended on what other voters had said, such as that they were complete within their own limits.
+Three reviews each found a case that the reduction got wrong: [K1043](bugs/K1043-archive-with-a-hole-covers-a-whole-one.md), [K1044](bugs/K1044-K1045-voter-without-a-report-is-removed.md), [K1047](bugs/K1047-dead-voter-blocks-its-removal.md) and [K1074 to K1076](bugs/K1074-K1076-remaining-gaps-in-the-coverage.md).
+The extents remain only for the last two uses below, in which a voter judges the size of its own disk.
+
+### The model test
+
+`archive.TestRandomRetirementsLoseNoChangeWithinTheLimits` runs four real archives with unequal limits through damage, partitions, power cuts, stops, erased disks and trims past the archive.
+After every step it applies the rule to each voter, with a random set of other leaving voters and, for a stopped voter, any of its earlier reports. It compares the answer with the changes that each archive can read.
+At the end it heals the cluster, and requires that each voter may leave. It rejected the first version of this rule, in which any damaged file covered another, and an unfinished file could count as damaged.
+
+### Uses
 
 The rule has four uses:
 
@@ -39,7 +58,7 @@ The rule has four uses:
 
 ## Results
 
-`experiments/history-rotation/unequal_archives.py`, with four voters, one run each. The numbers are the saved changes that the history lacked afterwards.
+These are from the earlier rule. `experiments/history-rotation/unequal_archives.py`, with four voters, one run each. The numbers are the saved changes that the history lacked afterwards.
 
 | Case | Before | With the rule |
 |---|---|---|
@@ -59,7 +78,12 @@ All voters shared two cores with other work. The last case first blocked, which 
 
 ## Limits
 
-- A voter of 0.4.0 reports no extents. It covers no other voter ([K1048](bugs/K1048-first-upgraded-voter-cannot-be-removed.md)). A new disk is compared with its files.
-- Reports are kept in memory. A writer that has started after a voter went down knows nothing of that voter's archive. If the others have dropped any change, its removal needs `--abandon-history`, as does that of a voter of 0.4.0.
+- Damage that no read or scrub has found counts as intact.
+- A stopped voter's limits are those of its last report to this writer. If it was restarted with higher ones and stopped again, all while cut off from that writer, the excess is not protected.
+- The answers that make a change absent are not simultaneous, and omit files that could not be read at a start. A later round corrects them.
+- A voter that starts on an empty directory, as on a volume that is not mounted, is a voter with a new disk. The history on the other volume belongs to no voter from then on.
+- Reports are kept in memory. A writer that has started after a voter went down knows nothing of that voter's limits. If the others have dropped any change, its removal needs `--abandon-history`, as does that of a voter of 0.4.0.
+  Saving the limits in the membership would avoid that, at the cost of a change of the format. The flag now loses only what that voter alone had.
+- A voter that dies before it has loaded its files has reported its `bytes`, and not its free space. Nothing else is known then, so others that their disks limit need the flag.
 - A dead voter's last report blocks its replacement if the others now hold less than it could, as when their free space has shrunk. That needs `--abandon-history`.
 - Sizes are compared in bytes, and files of the same changes differ a little among voters.

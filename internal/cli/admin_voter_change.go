@@ -101,7 +101,7 @@ func defineVoterChange(command *cobra.Command, buildRequest func(arguments []str
 }
 
 func addAbandonHistoryFlag(command *cobra.Command) *bool {
-	return command.Flags().Bool("abandon-history", false, "retire a voter's disk at once, and lose any history that the remaining voters have not copied")
+	return command.Flags().Bool("abandon-history", false, "lose the history that only leaving voters have; if some of them are down or run 0.4.0, only theirs")
 }
 
 // startVoterChange keeps the change count of the first attempt with an unknown outcome, so that no repeat undoes a later change.

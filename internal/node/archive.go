@@ -8,7 +8,10 @@ import (
 	"github.com/dosmark/tidemark/internal/platform/clock"
 )
 
-const archiveReportInterval = 100 * time.Millisecond
+const (
+	archiveReportInterval  = 100 * time.Millisecond
+	listedCoverageInterval = time.Second
+)
 
 // runArchive runs a voter's archive until ctx ends.
 func (n *Node) runArchive(ctx context.Context) {
@@ -18,6 +21,11 @@ func (n *Node) runArchive(ctx context.Context) {
 	tasks.Go(func() {
 		for clock.Sleep(ctx, archiveReportInterval) {
 			n.reportArchiveState()
+		}
+	})
+	tasks.Go(func() {
+		for clock.Sleep(ctx, listedCoverageInterval) {
+			n.voter.UpdateListedCoverage(ctx, n.history.FetchCoverage)
 		}
 	})
 	tasks.Go(func() { n.archiveBacklog.Run(ctx, n.history) })

@@ -41,6 +41,7 @@ type VoterRole interface {
 	// SaveCommand is that of admin.Server.
 	SaveCommand(ctx context.Context, header *peerpb.CommandHeader, update *peerpb.StateUpdate) (isRepeat bool, err error)
 	SetArchiveState(copiesHistory, lacksHistorySpace bool, summary coverage.Summary)
+	UpdateListedCoverage(ctx context.Context, fetchCoverage func(ctx context.Context, name string) *coverage.Summary)
 	// IsPromoted reports whether the voter counts toward the quorum.
 	IsPromoted() bool
 	// IsRevertError reports whether err, a result of Run, says that the process was restored from a memory snapshot.

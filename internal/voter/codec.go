@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
-	"github.com/dosmark/tidemark/internal/model/coverage"
 	"github.com/dosmark/tidemark/internal/model/wire"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
@@ -42,8 +41,7 @@ func encodeReport(report *consensus.Report) *peerpb.VoterReport {
 		DiskLatencyNs: int64(report.DiskLatency), Isolated: report.Isolated, RetiredVoter: report.RetiredVoter,
 		WriterName: report.Writer.Name, WriterAddress: report.Writer.Address, ArrivalCount: report.ArrivalCount,
 		NeedsWriter: report.NeedsWriter, LacksRequests: report.LacksRequests, CopiesHistory: report.CopiesHistory, LacksHistorySpace: report.LacksHistorySpace,
-		HeldHistory: peerpb.EncodeHistoryExtent(report.HistoryCoverage.Held), RequiredHistory: peerpb.EncodeHistoryExtent(report.HistoryCoverage.Required),
-		LacksOldHistory: report.HistoryCoverage.LacksOldHistory, ReportsHistoryCoverage: !report.HistoryCoverage.IsUnknown,
+		HistoryCoverage: peerpb.EncodeHistoryCoverage(report.HistoryCoverage), ReportsHistoryCoverage: !report.LacksCoverage,
 		AckHash: ackHash, ForkEpoch: report.ForkEpoch, Branch: []byte(report.Branch),
 		EchoProvenTimestampNs: int64(report.Echo.ProvenTimestamp), ChosenVoter: report.ChosenVoter, HasLateAcks: report.HasLateAcks,
 		PrefersOtherRegion: report.PrefersOtherRegion,
@@ -87,10 +85,7 @@ func decodeReport(m *peerpb.VoterReport) (consensus.Message, error) {
 			NeedsWriter: m.NeedsWriter, LacksRequests: m.LacksRequests, PrefersOtherRegion: m.PrefersOtherRegion,
 			ArchiveState: consensus.ArchiveState{
 				CopiesHistory: m.CopiesHistory, LacksHistorySpace: m.LacksHistorySpace,
-				HistoryCoverage: coverage.Summary{
-					Held: peerpb.DecodeHistoryExtent(m.HeldHistory), Required: peerpb.DecodeHistoryExtent(m.RequiredHistory),
-					LacksOldHistory: m.LacksOldHistory, IsUnknown: !m.ReportsHistoryCoverage,
-				},
+				HistoryCoverage: peerpb.DecodeHistoryCoverage(m.HistoryCoverage), LacksCoverage: !m.ReportsHistoryCoverage,
 			},
 		},
 		Handover: consensus.Handover{

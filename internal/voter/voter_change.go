@@ -39,7 +39,7 @@ func (v *Voter) ChangeVoters(clusterName string, change consensus.VoterChange, e
 // SetArchiveState sets consensus.Health.ArchiveState.
 func (v *Voter) SetArchiveState(copiesHistory, lacksHistorySpace bool, summary coverage.Summary) {
 	v.lock.Run(func() {
-		v.core.machine.SetArchiveState(consensus.ArchiveState{CopiesHistory: copiesHistory, LacksHistorySpace: lacksHistorySpace, HistoryCoverage: summary})
+		v.core.machine.SetArchiveState(consensus.ArchiveState{CopiesHistory: copiesHistory, LacksHistorySpace: lacksHistorySpace, HistoryCoverage: &summary})
 	})
 }
 

@@ -6,6 +6,9 @@
 
 **Cause.** A voter of 0.4.0 does not report what it holds, so it covers no other voter.
 
-**Status.** Open. It loses nothing, and ends when a second voter is upgraded. Assuming that the earlier voters have the history would lose it if they do not. A fix must compare their listings, and each listing of the newest changes makes its source finish a file.
+**Fix.** An upgraded voter lists the files of each running voter of 0.4.0 once a second, and compares those. It asks only for finished files, because a listing of the newest changes makes its source finish one.
+Assuming that the earlier voters have the history would lose it if they do not.
 
-**Test.** `consensus.TestFirstUpgradedVoterIsCoveredByVotersOfThePreviousRelease` is expected to fail.
+**Cost.** Two calls a second to each voter of 0.4.0, with about 100 bytes for each of its files. They end with the upgrade.
+
+**Test.** `consensus.TestFirstUpgradedVoterIsCoveredByVotersOfThePreviousRelease` and `archive.TestListingOfThePreviousReleaseCoversOnlyItsIntactFiles`.

@@ -26,13 +26,23 @@ var historyFileMutations = []mutation{
 		"voter/consensus.TestRemovalWaitsUntilOneNewVoterHasSpaceForTheHistory",
 	},
 	{
+		"history: take the last report of a stopped voter for its archive",
+		[]edit{{"model/coverage/summary.go", "!isStale && ", ""}},
+		"store/archive.TestRandomRetirementsLoseNoChangeWithinTheLimits",
+	},
+	{
+		"history: let a damaged file cover a whole one",
+		[]edit{{"model/coverage/summary.go", "containsSpan(covered, run.Span)", "containsSpan(coveredOrDamaged, run.Span)"}},
+		"store/archive.TestRandomRetirementsLoseNoChangeWithinTheLimits",
+	},
+	{
 		"history: compare full archives by their cursors",
-		[]edit{{"model/coverage/coverage.go", " || e.Size >= required.Size", ""}},
+		[]edit{{"model/coverage/summary.go", "run.NewerSize >= s.MaxSize", "false"}},
 		"store/archive.TestEqualArchivesCoverEachOtherWhileTheyDropFiles",
 	},
 	{
 		"history: require the expired changes of a voter that is down",
-		[]edit{{"model/coverage/coverage.go", " || e.MaxAge >= required.MaxAge", ""}},
+		[]edit{{"model/coverage/summary.go", "witness.MaxAge >= s.MaxAge", "false"}},
 		"store/archive.TestArchiveCoversTheLastReportOfAnEqualOneWhoseChangesHaveExpired",
 	},
 	{

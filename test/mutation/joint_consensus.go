@@ -58,7 +58,7 @@ var jointConsensusMutations = []mutation{
 	},
 	{
 		"joint: remove the only copies of the history",
-		[]edit{{jointFile, "w.abandonsHistory || w.peers", "true || w.peers"}},
+		[]edit{{jointFile, "w.peers.checkRetirement(isLeavingVoter, w.abandonedNames) == nil", "true"}},
 		"voter/consensus.TestRemovalWaitsUntilEveryNewVoterHasTheHistory",
 	},
 	{

@@ -3,7 +3,7 @@ package coverage
 
 import "time"
 
-// Extent describes how far back an archive reaches. The zero Extent is no history.
+// Extent describes how far back an archive reaches, which shows whether a new disk is large enough. The zero Extent is no history.
 type Extent struct {
 	// AfterCursor precedes the oldest change.
 	AfterCursor uint64
@@ -11,23 +11,6 @@ type Extent struct {
 	Size int64
 	// MaxAge is a limit of the age within which no change is missing, or 0.
 	MaxAge time.Duration
-}
-
-// Summary is what a voter reports about its archive.
-type Summary struct {
-	// Held is the newest part of the archive that lacks no change which another voter may have.
-	Held Extent
-	// Required has the archive's oldest change, and the size and the age at which it drops changes itself.
-	Required Extent
-	// LacksOldHistory is false only if the archive has every change that another voter may have, whatever that one's limits are.
-	LacksOldHistory bool
-	// IsUnknown is true for a voter of the previous release, which reports none of the other fields.
-	IsUnknown bool
-}
-
-// ContainsExtent reports whether e has the oldest change of other. It is false if either is zero.
-func (e Extent) ContainsExtent(other Extent) bool {
-	return e.AfterCursor != 0 && e.AfterCursor <= other.AfterCursor
 }
 
 // CoversExtent reports whether e has the oldest change of required, or reaches one of its limits.

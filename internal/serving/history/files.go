@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/dosmark/tidemark/internal/model/coverage"
 	"github.com/dosmark/tidemark/internal/store/archive"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -68,6 +69,16 @@ func (f *Fetcher) ListSources() (sources []archive.Source) {
 		}
 	}
 	return sources
+}
+
+// FetchCoverage calls archive.FetchCoverage for the voter with name. It returns nil if there is none.
+func (f *Fetcher) FetchCoverage(ctx context.Context, name string) *coverage.Summary {
+	for _, voter := range f.listVoters(f.saved.GetHead().Membership) {
+		if voter.Name == name {
+			return archive.FetchCoverage(ctx, remoteArchive{f, voter})
+		}
+	}
+	return nil
 }
 
 // remoteArchive implements archive.Source.

@@ -77,6 +77,8 @@ type state struct {
 	startCursor uint64
 	// purgeCursor is that of the latest purge that is carried out.
 	purgeCursor uint64
+	// isLoaded is true once all files are loaded, and maxSize is set.
+	isLoaded bool
 	// maxSize is the size that the archive may have now.
 	maxSize    int64
 	lacksSpace bool
@@ -113,8 +115,6 @@ type contents struct {
 type Archive struct {
 	options   Options
 	directory *segment.Directory
-	// hadFiles is true if Open found any file, and the archive is enabled.
-	hadFiles  bool
 	published atomic.Pointer[contents]
 	changed   syncutil.Signal
 	// requestedCursor is the newest cursor of an unfinished file that another voter has asked for.
@@ -142,7 +142,7 @@ func Open(options Options) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &Archive{options: options, directory: directory, unloaded: names, hadFiles: len(names) > 0 && options.MaxBytes > 0}
+	a := &Archive{options: options, directory: directory, unloaded: names}
 	a.expiredCursor, a.startCursor = batch.Genesis.Cursor, options.Store.GetHead().TrimCursor
 	a.isNew, a.awaitsValues = len(names) == 0 && options.Store.GetHead().Index == 0, true
 	a.published.Store(&contents{})

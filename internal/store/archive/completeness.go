@@ -15,6 +15,8 @@ type completeness struct {
 	uncopiable spanSet
 	// absent is the missing changes that no voter had when all of them last answered.
 	absent spanSet
+	// merged is the damaged changes of which the archive took every intact part from all voters, when all of them last answered.
+	merged spanSet
 	// awaited is the changes that a voter had when it last answered. It is disjoint from uncopiable.
 	awaited spanSet
 	// hasUnfitOffer is true if another voter has a missing file for which only the disk space is too small.
@@ -95,7 +97,7 @@ func (a *Archive) recordListings(requested spanSet, listings []*Listing, offered
 	}
 	if len(listings) > 0 && a.silentSourceCount == 0 {
 		awaited, a.hasUnfitOffer, a.uncovered, settledCursor = nil, false, coverage.Extent{}, head.Cursor
-		a.absent = requested
+		a.absent = requested.subtractSet(requested.subtractSet(subtractPendingSpans(requested, listings)).subtractSet(a.absent))
 	}
 	for _, listing := range listings {
 		if listing != nil {
@@ -124,6 +126,28 @@ func (a *Archive) recordListings(requested spanSet, listings []*Listing, offered
 	a.recordUncoveredExtent(listings, head)
 	isSettled := len(missing.subtractSet(a.uncopiable)) == 0 && (a.maxSize > 0 || settledCursor > 0 || len(missing) == 0)
 	a.isNew = a.isNew && (!isSettled || a.isDiskTooSmall() || current.isStarting(head))
+}
+
+// recordMergedSpans updates merged after a round of copies. The caller holds the mutex.
+func (a *Archive) recordMergedSpans(requested spanSet, listings []*Listing, hasMerged bool) {
+	if hasMerged && a.silentSourceCount == 0 {
+		a.merged = subtractPendingSpans(requested, listings)
+	}
+	var damaged spanSet
+	for _, file := range a.files {
+		if !file.isWhole() {
+			damaged = damaged.addSpan(file.Span)
+		}
+	}
+	a.merged = a.merged.intersectSet(damaged)
+}
+
+// subtractPendingSpans returns the part of spans that no voter of listings will archive later. One that lags may yet archive the changes after its cursor.
+func subtractPendingSpans(spans spanSet, listings []*Listing) spanSet {
+	for _, listing := range listings {
+		spans = spans.subtractSpan(Span{listing.Pending.AfterCursor, coverage.MaxCursor})
+	}
+	return spans
 }
 
 // recordUncoveredExtent updates uncovered. The caller holds the mutex.

@@ -51,7 +51,7 @@ func (a *Archive) CopyFiles(ctx context.Context, sources []Source) error {
 	head := a.options.Store.GetHead()
 	requested := a.published.Load().listMissingSpans(head)
 	if len(requested) == 0 {
-		return a.finishCopies(nil, nil, nil)
+		return a.finishCopies(nil, nil, nil, false)
 	}
 	listings := FetchListings(ctx, sources, requested)
 	rejectInvalidListings(listings)
@@ -79,7 +79,7 @@ func (a *Archive) CopyFiles(ctx context.Context, sources []Source) error {
 			}
 		}
 	}
-	return cmp.Or(ctx.Err(), a.finishCopies(requested, listings, offered), failure)
+	return cmp.Or(ctx.Err(), a.finishCopies(requested, listings, offered, mayMerge && failure == nil && ctx.Err() == nil), failure)
 }
 
 // listMissingSpans returns the changes that are in no whole file, and that Maintain will not archive.
@@ -174,11 +174,13 @@ func (a *Archive) beginCopies(requested spanSet, listings []*Listing, offered []
 }
 
 // finishCopies records which of the requested changes no voter has, and removes the files that whole ones have replaced.
-func (a *Archive) finishCopies(requested spanSet, listings []*Listing, offered []offeredFile) error {
+// hasMerged is true if no offer was skipped because it is damaged, or has failed.
+func (a *Archive) finishCopies(requested spanSet, listings []*Listing, offered []offeredFile, hasMerged bool) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	defer a.publishContents()
 	a.recordListings(requested, listings, offered)
+	a.recordMergedSpans(requested, listings, hasMerged)
 	if a.maxSize <= 0 {
 		return nil
 	}

@@ -13,8 +13,83 @@ import (
 	"github.com/dosmark/tidemark/internal/model/coverage"
 )
 
-func (f *fixture) coversArchive(other *fixture) bool {
-	return f.archive.GetStats().Coverage.Held.CoversExtent(other.archive.GetStats().Coverage.Required)
+func (f *fixture) getCoverage() *coverage.Summary { return new(f.archive.GetStats().Coverage) }
+
+func (f *fixture) coversArchive(running *fixture) bool {
+	return running.getCoverage().IsCoveredBy([]*coverage.Summary{f.getCoverage()}, []*coverage.Summary{f.getCoverage()}, false)
+}
+
+func (f *fixture) coversLastReport(report *coverage.Summary) bool {
+	return report.IsCoveredBy([]*coverage.Summary{f.getCoverage()}, []*coverage.Summary{f.getCoverage()}, true)
+}
+
+func TestArchiveWithADamagedFileCoversNoStoppedVoter(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	stopped, _ := f.writeFilesInGap(3)
+	require.NoError(t, f.copyFiles(stopped.archive))
+	require.True(t, f.coversLastReport(stopped.getCoverage()))
+	partial := f.newEmptyPeer()
+	require.NoError(t, partial.copyFiles(f.newEmptyPeer().archive))
+	f.archive.files[1].isDamaged.Store(true)
+	require.NoError(t, f.copyFiles(partial.archive, unreachableSource{}))
+	require.False(t, f.coversLastReport(stopped.getCoverage()))
+	require.False(t, f.coversArchive(stopped))
+}
+
+func TestDamagedFileCoversAnotherOnlyAfterTheirMerge(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	other, _ := f.writeFilesInGap(3)
+	require.NoError(t, f.copyFiles(other.archive))
+	for _, voter := range []*fixture{f, other} {
+		require.NoError(t, voter.fs.FlipBit(archiveDirectory+"/"+voter.archive.files[1].name.String(), 0))
+		require.Equal(t, 1, voter.archive.VerifyFiles(t.Context()))
+	}
+	require.NoError(t, f.copyFiles(unreachableSource{}))
+	require.False(t, f.coversArchive(other))
+	require.NoError(t, f.copyFiles(other.archive))
+	require.True(t, f.coversArchive(other))
+	require.True(t, f.coversLastReport(other.getCoverage()))
+}
+
+func TestLastReportOfAnEmptyArchiveRequiresItsLaterChanges(t *testing.T) {
+	for maxBytes, isCovered := range map[int64]bool{-1: false, 40 << 10: false, DefaultMaxBytes: true} {
+		f := newFixture(t, 1, Options{MaxBytes: maxBytes})
+		stopped := f.newPeer()
+		require.NoError(t, stopped.runArchive())
+		report := stopped.getCoverage()
+		stopped, _ = f.writeFilesInGap(12)
+		require.NoError(t, f.copyFiles(stopped.archive))
+		require.Equal(t, isCovered, f.coversLastReport(report), "MaxBytes %d", maxBytes)
+	}
+}
+
+func TestLastReportRequiresTheChangesThatItsVoterMayHaveCopiedSince(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	f.writeFilesInGap(3)
+	joiner := f.newEmptyPeer()
+	require.True(t, f.coversArchive(joiner))
+	require.False(t, f.coversLastReport(joiner.getCoverage()))
+}
+
+func TestNewArchiveCoversAStoppedVoterWithTheSameGap(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	stopped, _ := f.writeFilesInGap(3)
+	require.NoError(t, errors.Join(stopped.archive.removeFile(stopped.archive.files[1]), stopped.runArchive()))
+	require.NoError(t, errors.Join(f.copyFiles(stopped.archive), stopped.copyFiles(f.archive)))
+	joiner := f.newEmptyPeer()
+	require.NoError(t, joiner.copyFiles(f.archive, unreachableSource{}))
+	require.True(t, joiner.coversLastReport(stopped.getCoverage()))
+	remaining := []*coverage.Summary{joiner.getCoverage()}
+	require.True(t, coverage.Unknown.IsCoveredBy(remaining, append(remaining, f.getCoverage()), true), "a leaving voter has confirmed the gap")
+}
+
+func TestChangesAreNotAbsentWhileALaggingVoterMayArchiveThem(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	f.put("key", "value")
+	lagging := f.newPeer()
+	f.writeGap(3)
+	require.NoError(t, f.copyFiles(lagging.archive))
+	require.False(t, f.coversLastReport(lagging.getCoverage()))
 }
 
 func TestArchiveThatMaxBytesLimitsCoversNoLargerOne(t *testing.T) {
@@ -111,11 +186,11 @@ func TestGapThatEveryVoterHasConfirmedDoesNotLimitTheCoverageOfAStoppedVoter(t *
 	stopped, _ := f.writeFilesInGap(3)
 	require.NoError(t, errors.Join(stopped.archive.removeFile(stopped.archive.files[1]), stopped.runArchive()))
 	require.NoError(t, errors.Join(f.copyFiles(stopped.archive), f.copyFiles(unreachableSource{})))
-	require.True(t, f.coversArchive(stopped))
+	require.True(t, f.coversLastReport(stopped.getCoverage()))
 }
 
 func TestArchiveLacksOldHistoryUnlessNoVoterCanHaveMore(t *testing.T) {
-	lacksOldHistory := func(f *fixture) bool { return f.archive.GetStats().Coverage.LacksOldHistory }
+	lacksOldHistory := func(f *fixture) bool { return !f.coversLastReport(&coverage.Unknown) }
 	for maxBytes, isExpected := range map[int64]bool{-1: true, 40 << 10: true, DefaultMaxBytes: false} {
 		f := newFixture(t, 1, Options{MaxBytes: maxBytes})
 		peer, _ := f.writeFilesInGap(12)
@@ -139,7 +214,7 @@ func TestFullArchiveCoversTheLastReportOfAnEqualOneWithSmallFiles(t *testing.T) 
 	for step := range 40 {
 		f.putRandomValue(80<<10 + f.random.IntN(32<<10))
 		require.NoError(t, errors.Join(f.runArchive(), f.archive.flushFile(), f.runArchive()))
-		require.True(t, f.coversArchive(stopped), "step %d", step)
+		require.True(t, f.coversLastReport(stopped.getCoverage()), "step %d", step)
 	}
 }
 
@@ -151,7 +226,7 @@ func TestArchiveCoversTheLastReportOfAnEqualOneWhoseChangesHaveExpired(t *testin
 	f.put("key", "value")
 	require.NoError(t, f.runArchive())
 	require.Empty(t, f.archive.files)
-	require.True(t, f.coversArchive(peer))
+	require.True(t, f.coversLastReport(peer.getCoverage()))
 }
 
 // The archives turn over several times, end their files at different cursors, and one lags by half of its size.
@@ -203,4 +278,21 @@ func TestNewDiskIsComparedWithTheFilesOfThePreviousRelease(t *testing.T) {
 		require.NoError(t, f.copyFiles(previousReleaseSource{peer.archive}))
 		require.Equal(t, isTooSmall, f.archive.GetStats().IsNewDiskTooSmall, "%d bytes", availableSize)
 	}
+}
+
+func TestListingOfThePreviousReleaseCoversOnlyItsIntactFiles(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	peer, _ := f.writeFilesInGap(3)
+	require.NoError(t, f.copyFiles(peer.archive))
+	f.putOnPeers("newest", "value", peer)
+	require.NoError(t, f.runArchive())
+	isCovered := func() bool {
+		listed := []*coverage.Summary{FetchCoverage(t.Context(), previousReleaseSource{peer.archive})}
+		return f.getCoverage().IsCoveredBy(listed, listed, false)
+	}
+	require.True(t, isCovered())
+	require.Zero(t, peer.archive.requestedCursor.Load(), "the source finishes no file")
+	peer.archive.files[1].isDamaged.Store(true)
+	require.False(t, isCovered())
+	require.Nil(t, FetchCoverage(t.Context(), unreachableSource{}))
 }

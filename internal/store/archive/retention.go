@@ -46,7 +46,7 @@ func (a *Archive) enforceLimits(head *store.Head) error {
 	}
 	size := a.computeSize()
 	usableSize := size + space.AvailableSize - cmp.Or(a.options.MinFreeBytes, space.GetReservedSize())
-	a.maxSize = min(a.options.MaxBytes, usableSize)
+	a.maxSize, a.isLoaded = min(a.options.MaxBytes, usableSize), true
 	if a.isShortOfSpace && (head.Uptime >= a.recopyUptime || usableSize > a.shortageSize+minSwingSize+a.options.Store.GetStats().DiskBytes) {
 		a.isShortOfSpace, a.recopyUptime = false, 0
 	}

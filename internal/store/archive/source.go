@@ -34,7 +34,7 @@ type Listing struct {
 	Pending Span
 	// IsComplete is true if no other voter had a change through Pending.LastCursor that this archive lacks and would retain.
 	IsComplete bool
-	// Required is that of coverage.Summary. The previous release leaves it zero.
+	// Required has the oldest change, and the size and the age at which the archive drops changes. The previous release leaves it zero.
 	Required coverage.Extent
 	// Backlog and IsArchiving are the results of Archive.GetBacklog.
 	Backlog     float64
@@ -51,7 +51,7 @@ type ListedFile struct {
 func (a *Archive) ListFiles(_ context.Context, spans []Span) (Listing, error) {
 	head := a.options.Store.GetHead() // First, so that current has the file of each change that the pin has released for trimming.
 	current := a.published.Load()
-	if current.cursor == 0 {
+	if !current.isLoaded {
 		return Listing{}, errors.New("the archive has not loaded its files yet")
 	}
 	listing := Listing{PurgeCursor: current.purgeCursor, StartCursor: current.startCursor, IsComplete: len(spans) > 0 && current.isComplete(head)}

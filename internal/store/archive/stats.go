@@ -55,7 +55,7 @@ func (a *Archive) GetStats() Stats {
 		DamagedFileCount: len(current.unread), Gaps: current.gaps,
 	}
 	stats.HasPendingCopy = stats.PendingCursorCount > 0 || a.options.MaxBytes > 0 && (current.isNew || current.isStarting(head))
-	stats.Coverage = coverage.Summary{Held: a.getHeldExtent(current, head), Required: a.getRequiredExtent(current), LacksOldHistory: current.lacksOldHistory(head)}
+	stats.Coverage = a.buildCoverageSummary(current, head)
 	stats.IsNewDiskTooSmall, stats.IsLimitedByMaxBytes = current.isNew && stats.HasUnfitOffer, head.Uptime < current.oversizeUptime
 	stats.Backlog, _ = a.GetBacklog()
 	if current.unfinished != nil {

@@ -68,20 +68,18 @@ type VoterReport struct {
 	WriterAddress string `protobuf:"bytes,39,opt,name=writer_address,json=writerAddress,proto3" json:"writer_address,omitempty"`
 	ArrivalCount  uint64 `protobuf:"varint,40,opt,name=arrival_count,json=arrivalCount,proto3" json:"arrival_count,omitempty"`
 	// A release of format version 3 neither sends nor reads the remaining fields. Later ones always send ack_hash.
-	AckHash               []byte         `protobuf:"bytes,41,opt,name=ack_hash,json=ackHash,proto3" json:"ack_hash,omitempty"`
-	ForkEpoch             uint64         `protobuf:"varint,42,opt,name=fork_epoch,json=forkEpoch,proto3" json:"fork_epoch,omitempty"`
-	Branch                []byte         `protobuf:"bytes,43,opt,name=branch,proto3" json:"branch,omitempty"`
-	EchoProvenTimestampNs int64          `protobuf:"varint,44,opt,name=echo_proven_timestamp_ns,json=echoProvenTimestampNs,proto3" json:"echo_proven_timestamp_ns,omitempty"`
-	ChosenVoter           string         `protobuf:"bytes,45,opt,name=chosen_voter,json=chosenVoter,proto3" json:"chosen_voter,omitempty"`
-	NeedsWriter           bool           `protobuf:"varint,46,opt,name=needs_writer,json=needsWriter,proto3" json:"needs_writer,omitempty"`
-	LacksRequests         bool           `protobuf:"varint,47,opt,name=lacks_requests,json=lacksRequests,proto3" json:"lacks_requests,omitempty"`
-	CopiesHistory         bool           `protobuf:"varint,48,opt,name=copies_history,json=copiesHistory,proto3" json:"copies_history,omitempty"`
-	HasLateAcks           bool           `protobuf:"varint,49,opt,name=has_late_acks,json=hasLateAcks,proto3" json:"has_late_acks,omitempty"`
-	LacksHistorySpace     bool           `protobuf:"varint,55,opt,name=lacks_history_space,json=lacksHistorySpace,proto3" json:"lacks_history_space,omitempty"`
-	HeldHistory           *HistoryExtent `protobuf:"bytes,53,opt,name=held_history,json=heldHistory,proto3" json:"held_history,omitempty"`
-	RequiredHistory       *HistoryExtent `protobuf:"bytes,54,opt,name=required_history,json=requiredHistory,proto3" json:"required_history,omitempty"`
-	LacksOldHistory       bool           `protobuf:"varint,61,opt,name=lacks_old_history,json=lacksOldHistory,proto3" json:"lacks_old_history,omitempty"`
-	// False in the previous release, which sends none of the three fields above.
+	AckHash               []byte           `protobuf:"bytes,41,opt,name=ack_hash,json=ackHash,proto3" json:"ack_hash,omitempty"`
+	ForkEpoch             uint64           `protobuf:"varint,42,opt,name=fork_epoch,json=forkEpoch,proto3" json:"fork_epoch,omitempty"`
+	Branch                []byte           `protobuf:"bytes,43,opt,name=branch,proto3" json:"branch,omitempty"`
+	EchoProvenTimestampNs int64            `protobuf:"varint,44,opt,name=echo_proven_timestamp_ns,json=echoProvenTimestampNs,proto3" json:"echo_proven_timestamp_ns,omitempty"`
+	ChosenVoter           string           `protobuf:"bytes,45,opt,name=chosen_voter,json=chosenVoter,proto3" json:"chosen_voter,omitempty"`
+	NeedsWriter           bool             `protobuf:"varint,46,opt,name=needs_writer,json=needsWriter,proto3" json:"needs_writer,omitempty"`
+	LacksRequests         bool             `protobuf:"varint,47,opt,name=lacks_requests,json=lacksRequests,proto3" json:"lacks_requests,omitempty"`
+	CopiesHistory         bool             `protobuf:"varint,48,opt,name=copies_history,json=copiesHistory,proto3" json:"copies_history,omitempty"`
+	HasLateAcks           bool             `protobuf:"varint,49,opt,name=has_late_acks,json=hasLateAcks,proto3" json:"has_late_acks,omitempty"`
+	LacksHistorySpace     bool             `protobuf:"varint,55,opt,name=lacks_history_space,json=lacksHistorySpace,proto3" json:"lacks_history_space,omitempty"`
+	HistoryCoverage       *HistoryCoverage `protobuf:"bytes,71,opt,name=history_coverage,json=historyCoverage,proto3" json:"history_coverage,omitempty"`
+	// False in the previous release, which does not send history_coverage.
 	ReportsHistoryCoverage bool   `protobuf:"varint,62,opt,name=reports_history_coverage,json=reportsHistoryCoverage,proto3" json:"reports_history_coverage,omitempty"`
 	RestoreId              uint64 `protobuf:"fixed64,58,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	// The sender's own diagnosis, in the first report on the stream after each new one.
@@ -472,25 +470,11 @@ func (x *VoterReport) GetLacksHistorySpace() bool {
 	return false
 }
 
-func (x *VoterReport) GetHeldHistory() *HistoryExtent {
+func (x *VoterReport) GetHistoryCoverage() *HistoryCoverage {
 	if x != nil {
-		return x.HeldHistory
+		return x.HistoryCoverage
 	}
 	return nil
-}
-
-func (x *VoterReport) GetRequiredHistory() *HistoryExtent {
-	if x != nil {
-		return x.RequiredHistory
-	}
-	return nil
-}
-
-func (x *VoterReport) GetLacksOldHistory() bool {
-	if x != nil {
-		return x.LacksOldHistory
-	}
-	return false
 }
 
 func (x *VoterReport) GetReportsHistoryCoverage() bool {
@@ -622,7 +606,7 @@ var File_internal_transport_peerpb_consensus_proto protoreflect.FileDescriptor
 
 const file_internal_transport_peerpb_consensus_proto_rawDesc = "" +
 	"\n" +
-	")internal/transport/peerpb/consensus.proto\x12\x10tidemark.peer.v1\x1a)internal/transport/peerpb/diagnosis.proto\x1a'internal/transport/peerpb/history.proto\"\xa1\x10\n" +
+	")internal/transport/peerpb/consensus.proto\x12\x10tidemark.peer.v1\x1a)internal/transport/peerpb/diagnosis.proto\x1a'internal/transport/peerpb/history.proto\"\xc5\x0f\n" +
 	"\vVoterReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -678,15 +662,13 @@ const file_internal_transport_peerpb_consensus_proto_rawDesc = "" +
 	"\x0elacks_requests\x18/ \x01(\bR\rlacksRequests\x12%\n" +
 	"\x0ecopies_history\x180 \x01(\bR\rcopiesHistory\x12\"\n" +
 	"\rhas_late_acks\x181 \x01(\bR\vhasLateAcks\x12.\n" +
-	"\x13lacks_history_space\x187 \x01(\bR\x11lacksHistorySpace\x12B\n" +
-	"\fheld_history\x185 \x01(\v2\x1f.tidemark.peer.v1.HistoryExtentR\vheldHistory\x12J\n" +
-	"\x10required_history\x186 \x01(\v2\x1f.tidemark.peer.v1.HistoryExtentR\x0frequiredHistory\x12*\n" +
-	"\x11lacks_old_history\x18= \x01(\bR\x0flacksOldHistory\x128\n" +
+	"\x13lacks_history_space\x187 \x01(\bR\x11lacksHistorySpace\x12L\n" +
+	"\x10history_coverage\x18G \x01(\v2!.tidemark.peer.v1.HistoryCoverageR\x0fhistoryCoverage\x128\n" +
 	"\x18reports_history_coverage\x18> \x01(\bR\x16reportsHistoryCoverage\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18: \x01(\x06R\trestoreId\x129\n" +
 	"\tdiagnosis\x18< \x01(\v2\x1b.tidemark.peer.v1.DiagnosisR\tdiagnosis\x120\n" +
-	"\x14prefers_other_region\x18F \x01(\bR\x12prefersOtherRegionJ\x04\b8\x109J\x04\b9\x10:\"T\n" +
+	"\x14prefers_other_region\x18F \x01(\bR\x12prefersOtherRegionJ\x04\b5\x106J\x04\b6\x107J\x04\b8\x109J\x04\b9\x10:J\x04\b=\x10>\"T\n" +
 	"\vVoterAppend\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x19\n" +
@@ -710,25 +692,24 @@ func file_internal_transport_peerpb_consensus_proto_rawDescGZIP() []byte {
 
 var file_internal_transport_peerpb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_transport_peerpb_consensus_proto_goTypes = []any{
-	(*VoterReport)(nil),   // 0: tidemark.peer.v1.VoterReport
-	(*VoterAppend)(nil),   // 1: tidemark.peer.v1.VoterAppend
-	(*StreamEnd)(nil),     // 2: tidemark.peer.v1.StreamEnd
-	(*HistoryExtent)(nil), // 3: tidemark.peer.v1.HistoryExtent
-	(*Diagnosis)(nil),     // 4: tidemark.peer.v1.Diagnosis
+	(*VoterReport)(nil),     // 0: tidemark.peer.v1.VoterReport
+	(*VoterAppend)(nil),     // 1: tidemark.peer.v1.VoterAppend
+	(*StreamEnd)(nil),       // 2: tidemark.peer.v1.StreamEnd
+	(*HistoryCoverage)(nil), // 3: tidemark.peer.v1.HistoryCoverage
+	(*Diagnosis)(nil),       // 4: tidemark.peer.v1.Diagnosis
 }
 var file_internal_transport_peerpb_consensus_proto_depIdxs = []int32{
-	3, // 0: tidemark.peer.v1.VoterReport.held_history:type_name -> tidemark.peer.v1.HistoryExtent
-	3, // 1: tidemark.peer.v1.VoterReport.required_history:type_name -> tidemark.peer.v1.HistoryExtent
-	4, // 2: tidemark.peer.v1.VoterReport.diagnosis:type_name -> tidemark.peer.v1.Diagnosis
-	0, // 3: tidemark.peer.v1.Consensus.SendReports:input_type -> tidemark.peer.v1.VoterReport
-	1, // 4: tidemark.peer.v1.Consensus.SendBatches:input_type -> tidemark.peer.v1.VoterAppend
-	2, // 5: tidemark.peer.v1.Consensus.SendReports:output_type -> tidemark.peer.v1.StreamEnd
-	2, // 6: tidemark.peer.v1.Consensus.SendBatches:output_type -> tidemark.peer.v1.StreamEnd
-	5, // [5:7] is the sub-list for method output_type
-	3, // [3:5] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 0: tidemark.peer.v1.VoterReport.history_coverage:type_name -> tidemark.peer.v1.HistoryCoverage
+	4, // 1: tidemark.peer.v1.VoterReport.diagnosis:type_name -> tidemark.peer.v1.Diagnosis
+	0, // 2: tidemark.peer.v1.Consensus.SendReports:input_type -> tidemark.peer.v1.VoterReport
+	1, // 3: tidemark.peer.v1.Consensus.SendBatches:input_type -> tidemark.peer.v1.VoterAppend
+	2, // 4: tidemark.peer.v1.Consensus.SendReports:output_type -> tidemark.peer.v1.StreamEnd
+	2, // 5: tidemark.peer.v1.Consensus.SendBatches:output_type -> tidemark.peer.v1.StreamEnd
+	4, // [4:6] is the sub-list for method output_type
+	2, // [2:4] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_peerpb_consensus_proto_init() }

@@ -669,6 +669,192 @@ func (x *HistoryExtent) GetMaxAgeNs() int64 {
 	return 0
 }
 
+// HistoryCoverage is a coverage.Summary.
+type HistoryCoverage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Runs          []*HistoryRun          `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	Damaged       []*CursorSpan          `protobuf:"bytes,2,rep,name=damaged,proto3" json:"damaged,omitempty"`
+	Absent        []*CursorSpan          `protobuf:"bytes,3,rep,name=absent,proto3" json:"absent,omitempty"`
+	MayHaveMore   bool                   `protobuf:"varint,4,opt,name=may_have_more,json=mayHaveMore,proto3" json:"may_have_more,omitempty"`
+	MaxSizeBytes  int64                  `protobuf:"varint,5,opt,name=max_size_bytes,json=maxSizeBytes,proto3" json:"max_size_bytes,omitempty"`
+	MaxAgeNs      int64                  `protobuf:"varint,6,opt,name=max_age_ns,json=maxAgeNs,proto3" json:"max_age_ns,omitempty"`
+	ExpiredCursor uint64                 `protobuf:"varint,7,opt,name=expired_cursor,json=expiredCursor,proto3" json:"expired_cursor,omitempty"`
+	PurgeCursor   uint64                 `protobuf:"varint,8,opt,name=purge_cursor,json=purgeCursor,proto3" json:"purge_cursor,omitempty"`
+	TrimCursor    uint64                 `protobuf:"varint,9,opt,name=trim_cursor,json=trimCursor,proto3" json:"trim_cursor,omitempty"`
+	StoreCursor   uint64                 `protobuf:"varint,10,opt,name=store_cursor,json=storeCursor,proto3" json:"store_cursor,omitempty"`
+	Irreparable   []*CursorSpan          `protobuf:"bytes,11,rep,name=irreparable,proto3" json:"irreparable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryCoverage) Reset() {
+	*x = HistoryCoverage{}
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryCoverage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryCoverage) ProtoMessage() {}
+
+func (x *HistoryCoverage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryCoverage.ProtoReflect.Descriptor instead.
+func (*HistoryCoverage) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *HistoryCoverage) GetRuns() []*HistoryRun {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *HistoryCoverage) GetDamaged() []*CursorSpan {
+	if x != nil {
+		return x.Damaged
+	}
+	return nil
+}
+
+func (x *HistoryCoverage) GetAbsent() []*CursorSpan {
+	if x != nil {
+		return x.Absent
+	}
+	return nil
+}
+
+func (x *HistoryCoverage) GetMayHaveMore() bool {
+	if x != nil {
+		return x.MayHaveMore
+	}
+	return false
+}
+
+func (x *HistoryCoverage) GetMaxSizeBytes() int64 {
+	if x != nil {
+		return x.MaxSizeBytes
+	}
+	return 0
+}
+
+func (x *HistoryCoverage) GetMaxAgeNs() int64 {
+	if x != nil {
+		return x.MaxAgeNs
+	}
+	return 0
+}
+
+func (x *HistoryCoverage) GetExpiredCursor() uint64 {
+	if x != nil {
+		return x.ExpiredCursor
+	}
+	return 0
+}
+
+func (x *HistoryCoverage) GetPurgeCursor() uint64 {
+	if x != nil {
+		return x.PurgeCursor
+	}
+	return 0
+}
+
+func (x *HistoryCoverage) GetTrimCursor() uint64 {
+	if x != nil {
+		return x.TrimCursor
+	}
+	return 0
+}
+
+func (x *HistoryCoverage) GetStoreCursor() uint64 {
+	if x != nil {
+		return x.StoreCursor
+	}
+	return 0
+}
+
+func (x *HistoryCoverage) GetIrreparable() []*CursorSpan {
+	if x != nil {
+		return x.Irreparable
+	}
+	return nil
+}
+
+// HistoryRun is a coverage.Run.
+type HistoryRun struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	AfterCursor    uint64                 `protobuf:"varint,1,opt,name=after_cursor,json=afterCursor,proto3" json:"after_cursor,omitempty"`
+	LastCursor     uint64                 `protobuf:"varint,2,opt,name=last_cursor,json=lastCursor,proto3" json:"last_cursor,omitempty"`
+	NewerSizeBytes int64                  `protobuf:"varint,3,opt,name=newer_size_bytes,json=newerSizeBytes,proto3" json:"newer_size_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *HistoryRun) Reset() {
+	*x = HistoryRun{}
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryRun) ProtoMessage() {}
+
+func (x *HistoryRun) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryRun.ProtoReflect.Descriptor instead.
+func (*HistoryRun) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *HistoryRun) GetAfterCursor() uint64 {
+	if x != nil {
+		return x.AfterCursor
+	}
+	return 0
+}
+
+func (x *HistoryRun) GetLastCursor() uint64 {
+	if x != nil {
+		return x.LastCursor
+	}
+	return 0
+}
+
+func (x *HistoryRun) GetNewerSizeBytes() int64 {
+	if x != nil {
+		return x.NewerSizeBytes
+	}
+	return 0
+}
+
 // ListedHistoryFile is an archive.ListedFile.
 type ListedHistoryFile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -680,7 +866,7 @@ type ListedHistoryFile struct {
 
 func (x *ListedHistoryFile) Reset() {
 	*x = ListedHistoryFile{}
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[9]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +878,7 @@ func (x *ListedHistoryFile) String() string {
 func (*ListedHistoryFile) ProtoMessage() {}
 
 func (x *ListedHistoryFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[9]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +891,7 @@ func (x *ListedHistoryFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedHistoryFile.ProtoReflect.Descriptor instead.
 func (*ListedHistoryFile) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{9}
+	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListedHistoryFile) GetFooter() []byte {
@@ -733,7 +919,7 @@ type HistoryFileRequest struct {
 
 func (x *HistoryFileRequest) Reset() {
 	*x = HistoryFileRequest{}
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[10]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +931,7 @@ func (x *HistoryFileRequest) String() string {
 func (*HistoryFileRequest) ProtoMessage() {}
 
 func (x *HistoryFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[10]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +944,7 @@ func (x *HistoryFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryFileRequest.ProtoReflect.Descriptor instead.
 func (*HistoryFileRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{10}
+	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HistoryFileRequest) GetFooter() []byte {
@@ -784,7 +970,7 @@ type HistoryFileChunk struct {
 
 func (x *HistoryFileChunk) Reset() {
 	*x = HistoryFileChunk{}
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[11]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +982,7 @@ func (x *HistoryFileChunk) String() string {
 func (*HistoryFileChunk) ProtoMessage() {}
 
 func (x *HistoryFileChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[11]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +995,7 @@ func (x *HistoryFileChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryFileChunk.ProtoReflect.Descriptor instead.
 func (*HistoryFileChunk) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{11}
+	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HistoryFileChunk) GetData() []byte {
@@ -827,7 +1013,7 @@ type ReportDamageResponse struct {
 
 func (x *ReportDamageResponse) Reset() {
 	*x = ReportDamageResponse{}
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[12]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +1025,7 @@ func (x *ReportDamageResponse) String() string {
 func (*ReportDamageResponse) ProtoMessage() {}
 
 func (x *ReportDamageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[12]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +1038,7 @@ func (x *ReportDamageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDamageResponse.ProtoReflect.Descriptor instead.
 func (*ReportDamageResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{12}
+	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{14}
 }
 
 var File_internal_transport_peerpb_history_proto protoreflect.FileDescriptor
@@ -916,7 +1102,28 @@ const file_internal_transport_peerpb_history_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x03R\tsizeBytes\x12\x1c\n" +
 	"\n" +
-	"max_age_ns\x18\x03 \x01(\x03R\bmaxAgeNs\"J\n" +
+	"max_age_ns\x18\x03 \x01(\x03R\bmaxAgeNs\"\xe7\x03\n" +
+	"\x0fHistoryCoverage\x120\n" +
+	"\x04runs\x18\x01 \x03(\v2\x1c.tidemark.peer.v1.HistoryRunR\x04runs\x126\n" +
+	"\adamaged\x18\x02 \x03(\v2\x1c.tidemark.peer.v1.CursorSpanR\adamaged\x124\n" +
+	"\x06absent\x18\x03 \x03(\v2\x1c.tidemark.peer.v1.CursorSpanR\x06absent\x12\"\n" +
+	"\rmay_have_more\x18\x04 \x01(\bR\vmayHaveMore\x12$\n" +
+	"\x0emax_size_bytes\x18\x05 \x01(\x03R\fmaxSizeBytes\x12\x1c\n" +
+	"\n" +
+	"max_age_ns\x18\x06 \x01(\x03R\bmaxAgeNs\x12%\n" +
+	"\x0eexpired_cursor\x18\a \x01(\x04R\rexpiredCursor\x12!\n" +
+	"\fpurge_cursor\x18\b \x01(\x04R\vpurgeCursor\x12\x1f\n" +
+	"\vtrim_cursor\x18\t \x01(\x04R\n" +
+	"trimCursor\x12!\n" +
+	"\fstore_cursor\x18\n" +
+	" \x01(\x04R\vstoreCursor\x12>\n" +
+	"\virreparable\x18\v \x03(\v2\x1c.tidemark.peer.v1.CursorSpanR\virreparable\"z\n" +
+	"\n" +
+	"HistoryRun\x12!\n" +
+	"\fafter_cursor\x18\x01 \x01(\x04R\vafterCursor\x12\x1f\n" +
+	"\vlast_cursor\x18\x02 \x01(\x04R\n" +
+	"lastCursor\x12(\n" +
+	"\x10newer_size_bytes\x18\x03 \x01(\x03R\x0enewerSizeBytes\"J\n" +
 	"\x11ListedHistoryFile\x12\x16\n" +
 	"\x06footer\x18\x01 \x01(\fR\x06footer\x12\x1d\n" +
 	"\n" +
@@ -946,7 +1153,7 @@ func file_internal_transport_peerpb_history_proto_rawDescGZIP() []byte {
 	return file_internal_transport_peerpb_history_proto_rawDescData
 }
 
-var file_internal_transport_peerpb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_transport_peerpb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_transport_peerpb_history_proto_goTypes = []any{
 	(*ArchiveQuery)(nil),            // 0: tidemark.peer.v1.ArchiveQuery
 	(*ArchiveSubrange)(nil),         // 1: tidemark.peer.v1.ArchiveSubrange
@@ -957,10 +1164,12 @@ var file_internal_transport_peerpb_history_proto_goTypes = []any{
 	(*ListHistoryFilesRequest)(nil), // 6: tidemark.peer.v1.ListHistoryFilesRequest
 	(*HistoryListing)(nil),          // 7: tidemark.peer.v1.HistoryListing
 	(*HistoryExtent)(nil),           // 8: tidemark.peer.v1.HistoryExtent
-	(*ListedHistoryFile)(nil),       // 9: tidemark.peer.v1.ListedHistoryFile
-	(*HistoryFileRequest)(nil),      // 10: tidemark.peer.v1.HistoryFileRequest
-	(*HistoryFileChunk)(nil),        // 11: tidemark.peer.v1.HistoryFileChunk
-	(*ReportDamageResponse)(nil),    // 12: tidemark.peer.v1.ReportDamageResponse
+	(*HistoryCoverage)(nil),         // 9: tidemark.peer.v1.HistoryCoverage
+	(*HistoryRun)(nil),              // 10: tidemark.peer.v1.HistoryRun
+	(*ListedHistoryFile)(nil),       // 11: tidemark.peer.v1.ListedHistoryFile
+	(*HistoryFileRequest)(nil),      // 12: tidemark.peer.v1.HistoryFileRequest
+	(*HistoryFileChunk)(nil),        // 13: tidemark.peer.v1.HistoryFileChunk
+	(*ReportDamageResponse)(nil),    // 14: tidemark.peer.v1.ReportDamageResponse
 }
 var file_internal_transport_peerpb_history_proto_depIdxs = []int32{
 	2,  // 0: tidemark.peer.v1.ArchiveQuery.start:type_name -> tidemark.peer.v1.ChangePosition
@@ -969,22 +1178,26 @@ var file_internal_transport_peerpb_history_proto_depIdxs = []int32{
 	4,  // 3: tidemark.peer.v1.ArchivePage.changes:type_name -> tidemark.peer.v1.ArchivedChange
 	2,  // 4: tidemark.peer.v1.ArchivePage.next:type_name -> tidemark.peer.v1.ChangePosition
 	5,  // 5: tidemark.peer.v1.ListHistoryFilesRequest.spans:type_name -> tidemark.peer.v1.CursorSpan
-	9,  // 6: tidemark.peer.v1.HistoryListing.files:type_name -> tidemark.peer.v1.ListedHistoryFile
+	11, // 6: tidemark.peer.v1.HistoryListing.files:type_name -> tidemark.peer.v1.ListedHistoryFile
 	5,  // 7: tidemark.peer.v1.HistoryListing.pending:type_name -> tidemark.peer.v1.CursorSpan
 	8,  // 8: tidemark.peer.v1.HistoryListing.required:type_name -> tidemark.peer.v1.HistoryExtent
-	0,  // 9: tidemark.peer.v1.History.ReadArchive:input_type -> tidemark.peer.v1.ArchiveQuery
-	6,  // 10: tidemark.peer.v1.HistoryFiles.ListFiles:input_type -> tidemark.peer.v1.ListHistoryFilesRequest
-	10, // 11: tidemark.peer.v1.HistoryFiles.ReadFile:input_type -> tidemark.peer.v1.HistoryFileRequest
-	10, // 12: tidemark.peer.v1.HistoryFiles.ReportDamage:input_type -> tidemark.peer.v1.HistoryFileRequest
-	3,  // 13: tidemark.peer.v1.History.ReadArchive:output_type -> tidemark.peer.v1.ArchivePage
-	7,  // 14: tidemark.peer.v1.HistoryFiles.ListFiles:output_type -> tidemark.peer.v1.HistoryListing
-	11, // 15: tidemark.peer.v1.HistoryFiles.ReadFile:output_type -> tidemark.peer.v1.HistoryFileChunk
-	12, // 16: tidemark.peer.v1.HistoryFiles.ReportDamage:output_type -> tidemark.peer.v1.ReportDamageResponse
-	13, // [13:17] is the sub-list for method output_type
-	9,  // [9:13] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	10, // 9: tidemark.peer.v1.HistoryCoverage.runs:type_name -> tidemark.peer.v1.HistoryRun
+	5,  // 10: tidemark.peer.v1.HistoryCoverage.damaged:type_name -> tidemark.peer.v1.CursorSpan
+	5,  // 11: tidemark.peer.v1.HistoryCoverage.absent:type_name -> tidemark.peer.v1.CursorSpan
+	5,  // 12: tidemark.peer.v1.HistoryCoverage.irreparable:type_name -> tidemark.peer.v1.CursorSpan
+	0,  // 13: tidemark.peer.v1.History.ReadArchive:input_type -> tidemark.peer.v1.ArchiveQuery
+	6,  // 14: tidemark.peer.v1.HistoryFiles.ListFiles:input_type -> tidemark.peer.v1.ListHistoryFilesRequest
+	12, // 15: tidemark.peer.v1.HistoryFiles.ReadFile:input_type -> tidemark.peer.v1.HistoryFileRequest
+	12, // 16: tidemark.peer.v1.HistoryFiles.ReportDamage:input_type -> tidemark.peer.v1.HistoryFileRequest
+	3,  // 17: tidemark.peer.v1.History.ReadArchive:output_type -> tidemark.peer.v1.ArchivePage
+	7,  // 18: tidemark.peer.v1.HistoryFiles.ListFiles:output_type -> tidemark.peer.v1.HistoryListing
+	13, // 19: tidemark.peer.v1.HistoryFiles.ReadFile:output_type -> tidemark.peer.v1.HistoryFileChunk
+	14, // 20: tidemark.peer.v1.HistoryFiles.ReportDamage:output_type -> tidemark.peer.v1.ReportDamageResponse
+	17, // [17:21] is the sub-list for method output_type
+	13, // [13:17] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_peerpb_history_proto_init() }
@@ -998,7 +1211,7 @@ func file_internal_transport_peerpb_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_peerpb_history_proto_rawDesc), len(file_internal_transport_peerpb_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -27,7 +27,7 @@ type VoterChange struct {
 	RemovedName string
 	// WaivesRollbackTolerance allows a change that ends I16.
 	WaivesRollbackTolerance bool
-	// AbandonsHistory removes voters without waiting for the copy of their history.
+	// AbandonsHistory removes voters without waiting for the copy of their history; see listAbandonedNames.
 	AbandonsHistory bool
 	// ExpectedChangeCount is the saved Membership.ChangeCount from before the command's first attempt.
 	ExpectedChangeCount uint64
@@ -50,7 +50,9 @@ func (m *StateMachine) ChangeVoters(change VoterChange) (changeCount uint64, err
 	case err != nil:
 		return 0, err
 	case slices.Equal(slots, convertToSlots(listNewSlots(current.Voters))):
-		w.abandonsHistory = w.abandonsHistory || change.AbandonsHistory
+		if change.AbandonsHistory {
+			w.abandonedNames = w.peers.listAbandonedNames(slots)
+		}
 		return current.ChangeCount, nil
 	case w.log.getSavedRecord().ChangeCount != current.ChangeCount:
 		return 0, ErrChangeInProgress
@@ -62,7 +64,10 @@ func (m *StateMachine) ChangeVoters(change VoterChange) (changeCount uint64, err
 	if err := w.checkNewSlots(slots, change.WaivesRollbackTolerance); err != nil {
 		return 0, err
 	}
-	w.requestedSlots, w.abandonsHistory = slots, change.AbandonsHistory
+	w.requestedSlots, w.abandonedNames = slots, nil
+	if change.AbandonsHistory {
+		w.abandonedNames = w.peers.listAbandonedNames(slots)
+	}
 	return current.ChangeCount + 1, nil
 }
 
@@ -208,7 +213,7 @@ func (w *Writer) canEnterJoint(ackIndex uint64) bool {
 	}
 	isAwaited := func(voter batch.Voter) bool { return voter.Transition == batch.TransitionLearner && !isReady(voter) }
 	return !slices.ContainsFunc(voters, isAwaited) && hasMajority(listNewSlots(voters), isReady) &&
-		(w.abandonsHistory || w.peers.checkRetirement(isLeavingVoter) == nil)
+		w.peers.checkRetirement(isLeavingVoter, w.abandonedNames) == nil
 }
 
 // isDeparting reports whether voter is outgoing, and may still need its slot to leave the roster. It reports Stopping once it has.

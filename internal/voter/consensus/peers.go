@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/coverage"
 )
 
 // peer is what this voter knows of one voter. It is its own peer too, so that no rule needs a special case for it.
@@ -13,6 +14,8 @@ type peer struct {
 	address string
 	// report is the latest accepted one. It is zero before the first.
 	report Report
+	// listedCoverage stands in for the HistoryCoverage of report's incarnation, if that has LacksCoverage.
+	listedCoverage *coverage.Summary
 	// acks holds the acknowledgements of report's incarnation and epoch.
 	acks referenceQueue
 	// absentTime is when the peer counts as absent, unless it reports again.
@@ -154,6 +157,9 @@ func (s *peerSet) acceptReport(report *Report) (p *peer, halt error) {
 		if !report.Echo.namesSameReport(p.report.Echo) && report.Echo.accepts(s.self.report.Incarnation) {
 			p.echoSilence.recordMessage(0, *s.now, *s.now)
 			p.disconnectedTime = *s.now + p.echoSilence.extendTimeout(ElectionTimeout, maxEchoTimeout)
+		}
+		if report.Incarnation != p.report.Incarnation || !s.isPresent(p) {
+			p.listedCoverage = nil
 		}
 		s.updateReservation(p, report)
 		s.recordReferences(p, report)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/coverage"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 func TestRemovalWaitsUntilEveryNewVoterHasTheHistory(t *testing.T) {
@@ -26,9 +25,9 @@ func TestRemovalWaitsUntilEveryNewVoterHasTheHistory(t *testing.T) {
 
 // newArchiveState describes an archive of up to 1,000 bytes and a day, which holds size bytes after afterCursor.
 func newArchiveState(afterCursor uint64, size int64) ArchiveState {
-	return ArchiveState{HistoryCoverage: coverage.Summary{
-		Held:     coverage.Extent{AfterCursor: afterCursor, Size: size},
-		Required: coverage.Extent{AfterCursor: afterCursor, Size: 1000, MaxAge: 24 * time.Hour},
+	return ArchiveState{HistoryCoverage: &coverage.Summary{
+		Runs:    []coverage.Run{{Span: coverage.Span{AfterCursor: afterCursor, LastCursor: coverage.MaxCursor}, NewerSize: size}},
+		MaxSize: 1000, MaxAge: 24 * time.Hour, PurgeCursor: batch.Genesis.Cursor,
 	}}
 }
 
@@ -76,13 +75,6 @@ func (c *testCluster) setArchiveStates(names string, state ArchiveState) {
 	c.advanceTime(time.Second)
 }
 
-// newPartialArchiveState is newArchiveState for an archive that has dropped the changes through afterCursor.
-func newPartialArchiveState(afterCursor uint64, size int64) ArchiveState {
-	state := newArchiveState(afterCursor, size)
-	state.HistoryCoverage.LacksOldHistory = true
-	return state
-}
-
 func TestVoterThatStoppedBeforeTheWriterStartedIsReplacedOnlyBesideAWholeArchive(t *testing.T) {
 	c := newCluster(t, 5)
 	c.crashVoter("E")
@@ -91,7 +83,7 @@ func TestVoterThatStoppedBeforeTheWriterStartedIsReplacedOnlyBesideAWholeArchive
 		c.advanceTime(5 * time.Second)
 	}
 	writer := c.waitForWriter("ABCD").machine
-	c.setArchiveStates("ABCD", newPartialArchiveState(20, 1000))
+	c.setArchiveStates("ABCD", newArchiveState(20, 1000))
 	require.ErrorContains(t, writer.CheckReplacement("E"), "no report of the archive of E")
 	require.Equal(t, []string{"E"}, writer.ListUniqueHistoryHolders())
 
@@ -99,12 +91,12 @@ func TestVoterThatStoppedBeforeTheWriterStartedIsReplacedOnlyBesideAWholeArchive
 	require.NoError(t, writer.CheckReplacement("E"))
 }
 
-var previousReleaseArchiveState = ArchiveState{HistoryCoverage: coverage.Summary{IsUnknown: true}}
+var previousReleaseArchiveState = ArchiveState{LacksCoverage: true}
 
 func TestVoterOfThePreviousReleaseIsReplacedOnlyBesideAWholeArchive(t *testing.T) {
 	c := newCluster(t, 3)
 	c.setArchiveStates("BC", previousReleaseArchiveState)
-	c.setArchiveStates("A", newPartialArchiveState(20, 1000))
+	c.setArchiveStates("A", newArchiveState(20, 1000))
 	require.ErrorContains(t, c.getMachine("A").CheckReplacement("C"), "no report of the archive of C")
 	c.setArchiveStates("A", newArchiveState(1, 1000))
 	require.NoError(t, c.getMachine("A").CheckReplacement("C"))
@@ -114,21 +106,31 @@ func TestFirstUpgradedVoterIsCoveredByVotersOfThePreviousRelease(t *testing.T) {
 	c := newCluster(t, 3)
 	c.setArchiveStates("BC", previousReleaseArchiveState)
 	c.setArchiveStates("A", newArchiveState(1, 500))
-	knownbug.ExpectFailure(t, "K1048", c.getMachine("A").CheckReplacement("A"), "none reaches as far back as A")
+	writer := c.getMachine("A")
+	incarnations := writer.ListVotersWithoutCoverage()
+	require.Len(t, incarnations, 2)
+	writer.SetListedCoverage("B", incarnations["B"], newArchiveState(2, 400).HistoryCoverage)
+	require.ErrorContains(t, writer.CheckReplacement("A"), "none reaches as far back as A")
+	writer.SetListedCoverage("C", incarnations["C"], newArchiveState(1, 500).HistoryCoverage)
+	require.NoError(t, writer.CheckReplacement("A"))
+
+	c.crashVoter("C")
+	c.advanceTime(5 * time.Second)
+	require.ErrorIs(t, writer.CheckReplacement("A"), ErrHistoryNotCopied)
 }
 
 func TestNewVoterCoversAStoppedOneThroughALeavingOneThatHasSeenItsChangesExpire(t *testing.T) {
 	c := newGrowingCluster(t, "DEF")
 	c.setArchiveStates("ABC", newArchiveState(1, 500))
 	c.crashVoter("C")
-	expired := newPartialArchiveState(20, 100)
-	expired.HistoryCoverage.Held.MaxAge = expired.HistoryCoverage.Required.MaxAge
+	expired := newArchiveState(20, 100)
+	expired.HistoryCoverage.ExpiredCursor = 20
 	c.setArchiveStates("AB", expired)
-	c.setArchiveStates("DEF", newPartialArchiveState(21, 100))
+	c.setArchiveStates("DEF", newArchiveState(21, 100))
 	require.NoError(t, c.setVoters("DEF"))
 	c.advanceTime(10 * time.Second)
 	require.Contains(t, c.getMachine("A").ListUniqueHistoryHolders(), "C")
-	c.setArchiveStates("D", newPartialArchiveState(20, 100))
+	c.setArchiveStates("D", newArchiveState(20, 100))
 	c.waitForVoters("DEF")
 }
 
@@ -140,6 +142,26 @@ func TestRepeatWithAbandonsHistoryCompletesTheRemoval(t *testing.T) {
 	slots := convertToSlots(listNewSlots(c.getSavedMembership().Voters))
 	_, err := c.getMachine("A").ChangeVoters(VoterChange{Slots: slots, RemovesOthers: true, AbandonsHistory: true})
 	require.NoError(t, err)
+	c.waitForVoters("DEF")
+}
+
+func TestAbandonsHistoryGivesUpOnlyThatOfAStoppedVoterBesideRunningOnes(t *testing.T) {
+	c := newGrowingCluster(t, "DEF")
+	c.setArchiveStates("C", newArchiveState(1, 900))
+	c.setArchiveStates("AB", newArchiveState(10, 800))
+	c.crashVoter("C")
+	copying := newArchiveState(11, 700)
+	copying.CopiesHistory = true
+	c.setArchiveStates("DEF", copying)
+	require.NoError(t, c.setVoters("DEF"))
+	c.advanceTime(10 * time.Second)
+	slots := convertToSlots(listNewSlots(c.getSavedMembership().Voters))
+	_, err := c.getMachine("A").ChangeVoters(VoterChange{Slots: slots, RemovesOthers: true, AbandonsHistory: true})
+	require.NoError(t, err)
+	c.advanceTime(10 * time.Second)
+	require.True(t, hasTransition(c.getSavedMembership().Voters, batch.TransitionLeaving))
+
+	c.setArchiveStates("D", newArchiveState(10, 800))
 	c.waitForVoters("DEF")
 }
 

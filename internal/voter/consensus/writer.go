@@ -39,8 +39,8 @@ type Writer struct {
 	replacement  batch.Voter
 	// requestedSlots, if not nil, are the new voters of the next membership record.
 	requestedSlots []config.Slot
-	// abandonsHistory is that of the latest VoterChange. A later writer waits for the history again, until the command is repeated.
-	abandonsHistory bool
+	// abandonedNames is the voters whose history the latest VoterChange gives up. A later writer waits for the history again, until the command is repeated.
+	abandonedNames []string
 	// jointIndex is that of the first batch which the writer sealed after a joint record became due.
 	jointIndex uint64
 	// jointTime is when this writer was elected or last had no joint record.
