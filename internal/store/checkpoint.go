@@ -80,7 +80,8 @@ func (p *planner) getObsoleteLimit(trimmed []trimmedSegment) int64 {
 		return limit
 	}
 	minLimit := max(p.options.CheckpointInterval/spareBytesPerObsoleteByte, journalBytesPerCheckpointByte*p.estimateCheckpointSize())
-	return min(limit, max(minLimit, p.measureSpareBytes(trimmed)/spareBytesPerObsoleteByte))
+	freeSize, _ := p.measureFreeSize() // The copies of a compaction must fit, since its victims stay until the checkpoint.
+	return min(limit, max(minLimit, p.measureSpareBytes(trimmed)/spareBytesPerObsoleteByte), max(freeSize/2, p.options.SegmentSize, p.estimateCheckpointSize()))
 }
 
 func (p *planner) estimateCheckpointSize() int64 {

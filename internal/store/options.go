@@ -27,6 +27,8 @@ type Options struct {
 
 	// GetSpareDiskSize returns the free bytes that garbage may take to save writes. It can be negative. If it is nil, there are none.
 	GetSpareDiskSize func() int64
+	// GetDiskSpace describes the file system of Directory. If it is nil, new data never waits for the maintenance to free space.
+	GetDiskSpace func() (vfs.Space, error)
 	// GetCacheSize returns the bytes of files that the page cache can hold. If it is nil, there is no limit.
 	GetCacheSize func() int64
 

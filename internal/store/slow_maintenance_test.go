@@ -12,7 +12,6 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/store"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 // sizeLimitedFS fails each write with ENOSPC that would raise the total size of the files above maxBytes.
@@ -62,13 +61,17 @@ func (f *sizeLimitedFile) WriteAt(data []byte, offset int64) (int, error) {
 // checkRecoveryAfterOverwrites overwrites keys on a disk of three times their size, with one call of Maintain for
 // every appliesPerMaintain batches, until Apply refuses one. It returns an error unless maintenance then becomes idle,
 // after which the store must save the next batch.
-func checkRecoveryAfterOverwrites(t *testing.T, appliesPerMaintain int) error {
+func checkRecoveryAfterOverwrites(t *testing.T, appliesPerMaintain int, minAge time.Duration) error {
 	const keyCount, valueSize, overwriteCount, maxMaintainCount = 200, 10_000, 2000, 200
 	disk := &sizeLimitedFS{maxBytes: 3 * keyCount * valueSize}
 	f := newFixture(t, newModel(1), configureDiskUse, func(options *store.Options) {
 		disk.FS, options.FS = options.FS, disk
 		options.WorkerCount, options.MaxBacklogLength = 1, 2
 		options.GetSpareDiskSize = disk.measureFreeBytes
+		options.GetDiskSpace = func() (vfs.Space, error) {
+			return vfs.Space{TotalSize: disk.maxBytes, AvailableSize: disk.measureFreeBytes()}, nil
+		}
+		options.Retention.MinAge = minAge
 	})
 	disk.fixture = f
 	journal, value := batchtest.NewJournal(), f.model.drawBytes(valueSize)
@@ -77,13 +80,15 @@ func checkRecoveryAfterOverwrites(t *testing.T, appliesPerMaintain int) error {
 	}
 	for keyIndex := range keyCount {
 		require.NoError(t, f.Apply(buildPut(keyIndex)))
+		f.clock.Advance(minAge)
 		f.maintainUntilIdle()
 	}
 	nextBatch := buildPut(0)
 	for applyCount := 1; applyCount <= overwriteCount; applyCount++ {
+		f.clock.Advance(time.Millisecond)
 		if err := f.Apply(nextBatch); err != nil {
 			require.ErrorIs(t, err, syscall.ENOSPC)
-			require.Greater(t, appliesPerMaintain, 1, "Apply fails although maintenance keeps up")
+			require.Greater(t, minAge, time.Millisecond, "Apply fails although maintenance can free space")
 			break
 		}
 		nextBatch = buildPut(f.model.random.IntN(keyCount))
@@ -107,6 +112,11 @@ func checkRecoveryAfterOverwrites(t *testing.T, appliesPerMaintain int) error {
 }
 
 func TestStoreRecoversAfterMaintenanceFallsBehind(t *testing.T) {
-	require.NoError(t, checkRecoveryAfterOverwrites(t, 1), "the disk suffices while maintenance keeps up")
-	knownbug.ExpectFailure(t, "K1073", checkRecoveryAfterOverwrites(t, 300), syscall.ENOSPC.Error())
+	for _, appliesPerMaintain := range []int{1, 300, 10_000} {
+		require.NoError(t, checkRecoveryAfterOverwrites(t, appliesPerMaintain, time.Nanosecond), "%d batches for each call of Maintain", appliesPerMaintain)
+	}
+}
+
+func TestStoreRecoversAfterHistoryThatCannotBeTrimmedYetFillsItsDisk(t *testing.T) {
+	require.NoError(t, checkRecoveryAfterOverwrites(t, 1, time.Minute))
 }

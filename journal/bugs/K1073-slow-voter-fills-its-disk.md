@@ -14,10 +14,15 @@ The cluster kept saving writes. A second slow voter stayed behind for 9 minutes,
 **Cause.** Nothing slows `Apply` for the compaction or the archive, and the unarchived batches pin up to 4 GiB (`maxUnarchivedBytes`). So the log can take the last free space.
 The store removes a file only after a new checkpoint is durable, and `Maintain` runs no task while it cannot flush a segment. A full disk thus stays full, however much of it is garbage.
 
-**Status.** Open, and no fix has been built. The likely fix is to stop applying while the free space is within a reserve that a compaction and a checkpoint need. The voter would then lag, but could always free its garbage.
-With a trial in which `Apply` refuses batches below 1 MiB of spare space, the test's store recovers. A real reserve must follow the size of a checkpoint and of the segments that wait for their flush.
+**Fix.** The store keeps a reserve: the segments that wait for their flush, two checkpoints, four segments, and a 32nd of the file system up to 1 GiB (`store/disk_reserve.go`).
 
-**Remedy.** Give the voters more disk or faster machines. If only one voter's disk is full and the others are healthy, the runbook [Failed disk](../../docs/operations.md#failed-disk) restores it. If several are, [enlarge them](../../docs/operations.md#full-disk).
+- Within the reserve, `Apply` and `FillValues` run the maintenance themselves before they begin a segment. The node lags, and keeps the space that it needs to free more.
+- If the maintenance is idle, and `MinAge` or a pin holds history beyond the retention, they fail with `ENOSPC` until that is trimmed.
+- A compaction copies no more than half of the free space before a checkpoint removes its victims.
+- If nothing can be freed, the store uses the reserve, and the disk fills as before. That disk is too small.
 
-**Test.** `store.TestStoreRecoversAfterMaintenanceFallsBehind` is expected to fail. Its disk has three times the live data, which suffices if `Maintain` runs after each batch. With one call for 300 batches, maintenance fails for good with `ENOSPC`.
-It does not cover the archive's pin or the repeated snapshots.
+**Rejected, on paper.** Refusing every batch within the reserve, as a first trial did. A voter then leaves the quorum and returns each second, and its log grows each time. It would also refuse for good where the archive or the deltas hold the space.
+
+**Cost.** One `statfs` for each segment. A node with less than the reserve free delays batches for each compaction and checkpoint, which can make a writer hand over.
+
+**Test.** `store.TestStoreRecoversAfterMaintenanceFallsBehind` and `store.TestStoreRecoversAfterHistoryThatCannotBeTrimmedYetFillsItsDisk`. The run at the full size was not repeated.

@@ -1,0 +1,97 @@
+package store
+
+import (
+	"fmt"
+	"math"
+	"syscall"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/kv"
+)
+
+// The store frees space only by writing, so a full disk would stay full. New data therefore waits for the maintenance
+// while the free space is within a reserve. See journal/bugs/K1073-slow-voter-fills-its-disk.md.
+const (
+	// reservedSegmentCount is for the open segments, and the copies of one victim.
+	reservedSegmentCount = 4
+	// reservedCheckpointCount allows for a checkpoint that exceeds its estimate.
+	reservedCheckpointCount = 2
+	// A share of the file system is reserved for other files that grow meanwhile, such as a voter's log.
+	reservedShareDivisor, maxReservedShareSize = 32, 1 << 30
+)
+
+// Apply is applier.Apply, which first restores the reserve if b begins a segment.
+func (s *Store) Apply(b batch.Batch) error {
+	if err := s.restoreReserve(&s.buffers.log); err != nil {
+		return err
+	}
+	return s.applier.Apply(b)
+}
+
+// FillValues is filler.FillValues, which first restores the reserve if records begins a segment.
+func (s *Store) FillValues(records []kv.Record) error {
+	if err := s.restoreReserve(&s.buffers.values); err != nil {
+		return fmt.Errorf("%w: %w", ErrBacklogFull, err)
+	}
+	return s.filler.FillValues(records)
+}
+
+// restoreReserve runs the maintenance until the reserve is free. If that is idle first, and history beyond the retention will
+// be trimmed later, it returns ENOSPC. If nothing can be freed, or the maintenance fails, the caller may use the reserve.
+func (s *Store) restoreReserve(target *openSegment) error {
+	if s.options.GetDiskSpace == nil || s.buffers.isOpen(target) {
+		return nil
+	}
+	for hasMore := true; s.planner.isWithinReserve(); {
+		if !hasMore {
+			return s.checkExcessHistory()
+		}
+		var err error
+		if hasMore, err = s.Maintain(); err != nil {
+			s.reportFailure(err)
+			break
+		}
+	}
+	return nil
+}
+
+func (w *writeBuffers) isOpen(target *openSegment) bool {
+	defer w.mutex.RLock().Unlock()
+	return target.segment != nil
+}
+
+// checkExcessHistory returns ENOSPC if Retention.MinAge or a pin holds more than a segment beyond the retention's limits.
+func (s *state) checkExcessHistory() error {
+	defer s.mutex.RLock().Unlock()
+	base, newest, retention := s.journal.getBase(), s.journal.getNewest(), &s.options.Retention
+	size, changeCount := newest.totalBytes-base.totalBytes, newest.totalChanges-base.totalChanges
+	allowedSize := min(float64(retention.MaxBytes), float64(size)*float64(retention.MaxChanges)/float64(max(changeCount, 1)))
+	if excessSize := size - int64(allowedSize); excessSize > s.options.SegmentSize {
+		return fmt.Errorf("the disk is nearly full until %d bytes beyond the retention are trimmed: %w", excessSize, syscall.ENOSPC)
+	}
+	return nil
+}
+
+// measureFreeSize returns the bytes that are free once the sealed segments and a checkpoint are written, and the reserve for all else.
+// Without Options.GetDiskSpace, or if that fails, the space is unlimited.
+func (p *planner) measureFreeSize() (freeSize, reservedSize int64) {
+	if p.options.GetDiskSpace == nil {
+		return math.MaxInt64, 0
+	}
+	space, err := p.options.GetDiskSpace()
+	if err != nil {
+		return math.MaxInt64, 0
+	}
+	estimatedSize := p.estimateCheckpointSize()
+	defer p.mutex.RLock().Unlock()
+	freeSize = space.AvailableSize - reservedCheckpointCount*max(estimatedSize, p.checkpointSize)
+	for _, sealed := range p.buffers.sealed {
+		freeSize -= sealed.GetSize()
+	}
+	return freeSize, reservedSegmentCount*p.options.SegmentSize + min(space.TotalSize/reservedShareDivisor, maxReservedShareSize)
+}
+
+func (p *planner) isWithinReserve() bool {
+	freeSize, reservedSize := p.measureFreeSize()
+	return freeSize < reservedSize
+}
