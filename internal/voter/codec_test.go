@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,6 +21,10 @@ func TestReportSurvivesEncoding(t *testing.T) {
 		expected.Disk |= 1
 		if expected.LacksHashes {
 			expected.AckHash = batch.Hash{}
+		}
+		if summary := expected.HistoryCoverage; summary != nil { // An empty slice is decoded as nil.
+			summary.Runs, summary.Damaged = slices.Concat(summary.Runs), slices.Concat(summary.Damaged)
+			summary.Irreparable, summary.Absent = slices.Concat(summary.Irreparable), slices.Concat(summary.Absent)
 		}
 		actual, err := decodeReport(encodeReport(&expected))
 		require.NoError(t, err)

@@ -17,7 +17,7 @@ var historyFileMutations = []mutation{
 	},
 	{
 		"history: take a silent voter for one without history",
-		[]edit{{"store/archive/completeness.go", " && a.silentSourceCount == 0", ""}},
+		[]edit{{"store/archive/completeness.go", "len(listings) > 0 && a.silentSourceCount == 0", "len(listings) > 0"}},
 		"store/archive.TestRandomCopiesLoseNoChangeThatAVoterHad",
 	},
 	{
