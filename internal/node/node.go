@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/dosmark/tidemark/internal/config"
+	"github.com/dosmark/tidemark/internal/model/signing"
 	"github.com/dosmark/tidemark/internal/node/diagnosis"
 	"github.com/dosmark/tidemark/internal/node/monitoring"
 	"github.com/dosmark/tidemark/internal/node/tracing"
@@ -136,6 +137,11 @@ func (n *Node) assembleParts(replication replica.Options, entry roster.Entry) {
 	replication.Network, replication.Clock, replication.Logger = n.newNetwork(auth.RoleVoter, auth.RoleReplica), n.clock, n.logger
 	replication.MemberID = entry.MemberId
 	replication.VoterNetwork = n.newNetwork(auth.RoleVoter)
+	if n.credentials != nil && n.identity.IsVoter {
+		replication.Signer = &signing.Signer{GetCertificate: n.credentials.GetCertificate}
+	} else if n.credentials != nil {
+		replication.NewSignerCheck = n.permissions.NewSignerCheck
+	}
 	replication.ExpectWriter = func(writer *peerpb.Peer) { n.forwarder.ExpectWriter(writer) }
 	replication.IsServing = n.servesAllKeys
 	replication.SetReplaced = func(reason string) { n.service.SetReplaced(reason) }

@@ -25,6 +25,7 @@ func (n *Node) openStore() (err error) {
 		GetCacheSize:     getCacheSize,
 		WorkerCount:      store.ComputeWorkerCount(maxprocs.GetLimit()),
 		MayHoldLastCopy:  n.identity.IsVoter,
+		KeepsBatchHashes: n.identity.IsVoter && n.credentials != nil,
 		MaxBacklogLength: admission.ScaleLimit(store.DefaultMaxBacklogLength),
 	})
 	if err == nil {

@@ -26,6 +26,7 @@ import (
 	"github.com/dosmark/tidemark/internal/replica/liveness"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
+	"github.com/dosmark/tidemark/internal/testing/testtls"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -49,6 +50,8 @@ type testCluster struct {
 	t         *testing.T
 	retention store.Retention
 	voters    []*testNode
+	// authority is nil unless the nodes sign batches.
+	authority *testtls.Authority
 	// links maps an address to the *netfault.Link over which all nodes dial it.
 	links        sync.Map
 	replicaCount atomic.Int64
@@ -81,7 +84,11 @@ type testNode struct {
 
 func newTestCluster(t *testing.T, voterCount int, retention store.Retention) *testCluster {
 	t.Helper()
-	c := &testCluster{t: t, retention: retention, journal: batchtest.NewJournal(), random: rand.NewChaCha8([32]byte{})}
+	return startTestCluster(&testCluster{t: t, retention: retention}, voterCount)
+}
+
+func startTestCluster(c *testCluster, voterCount int) *testCluster {
+	c.journal, c.random = batchtest.NewJournal(), rand.NewChaCha8([32]byte{})
 	for index := range voterCount {
 		voter := c.startNode(Options{Name: fmt.Sprint("voter-", index), Region: voterRegion, IsVoter: true, ClusterName: testClusterName}, faultfs.NewMemory(0))
 		c.voters = append(c.voters, voter)
@@ -214,6 +221,7 @@ func (c *testCluster) openStore(disk *faultfs.Memory, isVoter bool) *store.Store
 	opened, err := store.Open(store.Options{
 		FS: disk, Directory: "store", Clock: clock.System{}, Retention: c.retention,
 		SegmentSize: 256 << 10, TrackRequests: isVoter, RequestWindow: 1024, GetSpareDiskSize: func() int64 { return 1 << 40 },
+		KeepsBatchHashes: isVoter && c.authority != nil,
 	})
 	require.NoError(c.t, err)
 	return opened
@@ -242,6 +250,7 @@ func (c *testCluster) startNode(options Options, disk *faultfs.Memory) *testNode
 	}
 	options.VoterNetwork.Dialer = cmp.Or(options.VoterNetwork.Dialer, options.Network.Dialer)
 	options.SetReplaced = func(string) {}
+	c.addSigning(&options)
 	node := &testNode{Replicator: New(options), disk: disk, server: transport.NewServer(nil), result: make(chan error, 1)}
 	node.Register(node.server)
 	peerpb.RegisterFleetServer(node.server, emptyRoster{})

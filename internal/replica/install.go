@@ -35,10 +35,7 @@ func (n *Replicator) installSnapshot(ctx context.Context, source *peerpb.NodeSta
 	n.options.Logger.Info("copying the index, because the journal cannot be replayed", "source", source.Peer.Name,
 		"key_count", source.KeyCount, "own_index", n.options.Store.GetHead().Index, "source_trim_index", source.TrimIndex)
 	gcpacer.PrepareGrowth(source.KeyCount * heapBytesPerKey)
-	transfer := snapshot.IndexTransfer{
-		Store: n.options.Store, Pool: n.pool, Source: source.Peer, WithRequests: n.options.IsVoter,
-		OnReceive: func(size int) { n.countBootstrapBytes(source.Peer, size) },
-	}
+	transfer := n.newIndexTransfer(source.Peer)
 	// The copy of values would take the bandwidth that the subscription needs to catch up.
 	resumeCopy := sync.OnceFunc(n.copier.Suspend())
 	defer resumeCopy()
@@ -60,6 +57,17 @@ func (n *Replicator) installSnapshot(ctx context.Context, source *peerpb.NodeSta
 		return fmt.Errorf("copy the index from %s: %w", source.Peer.Name, err)
 	}
 	return nil
+}
+
+func (n *Replicator) newIndexTransfer(source *peerpb.Peer) snapshot.IndexTransfer {
+	transfer := snapshot.IndexTransfer{
+		Store: n.options.Store, Pool: n.feed.Pool, Source: source, WithRequests: n.options.IsVoter,
+		OnReceive: func(size int) { n.countBootstrapBytes(source, size) },
+	}
+	if n.feed.Verifier != nil {
+		transfer.FetchHash = n.voters.fetchSnapshotHash
+	}
+	return transfer
 }
 
 // waitUntilCaughtUp also returns after a failure, which the subscription reports itself.

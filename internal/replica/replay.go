@@ -86,9 +86,13 @@ func (n *Replicator) waitForSlowReplay(ctx context.Context, peer *peerpb.Peer) b
 	}
 }
 
-// limitReplay hides the trimmed batches of source while this node needs a snapshot in their place.
+// limitReplay hides batches of source while this node needs a snapshot in their place.
 func (n *Replicator) limitReplay(source *peerpb.NodeStatus) {
-	if n.failedReplayIndex.Load() == n.options.Store.GetHead().Index || int64(n.options.Clock.GetElapsed()) < n.replayResumesAt.Load() {
+	headIndex := n.options.Store.GetHead().Index
+	if headIndex > 0 && n.unprovableIndex.Load() == headIndex && source.Head.GetIndex() > headIndex {
+		source.PackedBatchCount, source.TrimIndex = 0, max(source.TrimIndex, headIndex+1)
+	}
+	if n.failedReplayIndex.Load() == headIndex || int64(n.options.Clock.GetElapsed()) < n.replayResumesAt.Load() {
 		source.PackedBatchCount = 0
 	}
 }

@@ -13,8 +13,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
+	"github.com/dosmark/tidemark/internal/model/signing"
 	"github.com/dosmark/tidemark/internal/model/stage"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
@@ -67,9 +69,12 @@ type Options struct {
 	Liveness *liveness.Tracker
 	// Network connects to any node, and VoterNetwork only to one that proves to be a voter.
 	Network, VoterNetwork transport.Network
-	Clock                 clock.Clock
-	Logger                *slog.Logger
-	Stages                stage.Recorder
+	// With TLS, a voter has a Signer, and a replica has NewSignerCheck.
+	Signer         *signing.Signer
+	NewSignerCheck signing.ChainChecker
+	Clock          clock.Clock
+	Logger         *slog.Logger
+	Stages         stage.Recorder
 	// GetDiagnosis, if set, returns NodeStatus.Diagnosis.
 	GetDiagnosis func() *peerpb.Diagnosis
 }
@@ -79,6 +84,7 @@ type Replicator struct {
 	options   Options
 	self      *peerpb.Peer
 	pool      *transport.Pool
+	voters    voterClient
 	feed      *subscription.Feed
 	copier    *snapshot.Copier
 	snapshots *snapshot.Server
@@ -115,6 +121,8 @@ type Replicator struct {
 	// The node replays no trimmed batch while its head is failedReplayIndex, or before the elapsed time replayResumesAt.
 	failedReplayIndex atomic.Uint64
 	replayResumesAt   atomic.Int64
+	// The node replays no batch at all while its head is unprovableIndex, since no voter can sign the next one.
+	unprovableIndex atomic.Uint64
 }
 
 // New returns a node that does nothing until Register and Run.
@@ -133,7 +141,15 @@ func New(options Options) *Replicator {
 	if !areDifferentNames(options.ClusterName, options.Successor.GetClusterName()) {
 		n.selectedSeed.Store(options.Successor)
 	}
+	n.voters.node, n.voters.pool = n, transport.NewPool(options.VoterNetwork)
 	n.feed = subscription.NewFeed(options.Store, options.Liveness, n.pool, options.Region)
+	if options.IsVoter {
+		n.feed.Pool = n.voters.pool
+	} else if options.NewSignerCheck != nil {
+		n.feed.Verifier = &subscription.Verifier{
+			NewSignerCheck: options.NewSignerCheck, IsOptional: n.voters.precedesSignatures.Load, FetchSignatures: n.voters.fetchSignatures,
+		}
+	}
 	n.feed.Stages = options.Stages
 	n.copier = snapshot.NewCopier(snapshot.CopierOptions{
 		Self: n.self, Store: options.Store, Pool: n.pool, Topology: copyTopology{n},
@@ -147,8 +163,9 @@ func New(options Options) *Replicator {
 
 // Register adds the Replication and Inspection services to registrar.
 func (n *Replicator) Register(registrar grpc.ServiceRegistrar) {
+	subscriptions := &subscription.Server{Reader: n.options.Store.Reader, IsCompressing: n.options.IsVoter, Signer: n.options.Signer}
 	peerpb.RegisterReplicationServer(registrar, replicationServer{
-		Server: n.snapshots, subscriptions: &subscription.Server{Reader: n.options.Store.Reader, IsCompressing: n.options.IsVoter}, node: n,
+		Server: n.snapshots, subscriptions: subscriptions, node: n, hashPermits: semaphore.NewWeighted(maxSnapshotHashCount),
 	})
 	peerpb.RegisterInspectionServer(registrar, inspectionServer{node: n})
 }
@@ -158,6 +175,7 @@ func (n *Replicator) Register(registrar grpc.ServiceRegistrar) {
 // state digest contradicts the voters', and that it must stop serving (I8).
 func (n *Replicator) Run(ctx context.Context) error {
 	defer n.pool.Close()
+	defer n.voters.pool.Close()
 	var group sync.WaitGroup
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -19,6 +20,7 @@ type replicationServer struct {
 	*snapshot.Server
 	subscriptions *subscription.Server
 	node          *Replicator
+	hashPermits   *semaphore.Weighted
 }
 
 func (s replicationServer) Subscribe(request *peerpb.SubscribeRequest, stream peerpb.Replication_SubscribeServer) error {

@@ -78,6 +78,7 @@ func (n *Replicator) buildNodeStatus() *peerpb.NodeStatus {
 		ClusterName:       n.getClusterName(),
 		Version:           version.Get(),
 		MaxFormatVersion:  batch.LatestFormatVersion,
+		FormatVersion:     head.FormatVersion,
 		Head:              peerpb.NewJournalPosition(head.Position),
 		HeadAgeNanos:      -1,
 		TrimIndex:         head.TrimIndex,

@@ -12,6 +12,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/compression"
 	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/signing"
 	"github.com/dosmark/tidemark/internal/store/index"
 	"github.com/dosmark/tidemark/internal/store/requests"
 )
@@ -37,7 +38,10 @@ func (a *applier) SetStateObserver(observe func(*Head, []clusterstate.Change)) {
 // It checks the cluster ID, the hash chain and the state digest first (I8);
 // after an error nothing has changed. It touches the disk only if Maintain has
 // fallen Options.MaxBacklogLength segments behind.
-func (a *applier) Apply(b batch.Batch) error {
+func (a *applier) Apply(b batch.Batch) error { return a.ApplySigned(b, nil) }
+
+// ApplySigned is Apply for a batch whose signature the caller has verified. GetProof then returns it.
+func (a *applier) ApplySigned(b batch.Batch, signature *signing.Signature) error {
 	b.GetValueHashes() // Most callers have computed them, in parallel with earlier batches.
 	a.applyMutex.Lock()
 	defer a.applyMutex.Unlock()
@@ -52,7 +56,7 @@ func (a *applier) Apply(b batch.Batch) error {
 	}
 	a.deltaLog.LimitMemory()
 	a.deltaLog.AppendBatch(b, a.options.Clock.GetElapsed())
-	a.applyBatch(b, a.buffers.bufferBatch(b))
+	a.applyBatch(b, a.buffers.bufferBatch(b), signature)
 	a.changed.Broadcast()
 	a.getBatchSignal(b.GetIndex()).Broadcast()
 	if changes := b.GetStateChanges(); len(changes) > 0 && a.observeState != nil {
@@ -112,7 +116,8 @@ func (a *applier) computeDigest(head *Head, b batch.Batch) uint64 {
 // applyBatch adds a verified batch, which is stored at location, to the index and
 // the journal. Readers run between its steps and see none of it, because the head
 // moves last.
-func (a *applier) applyBatch(b batch.Batch, location index.Location) {
+func (a *applier) applyBatch(b batch.Batch, location index.Location, signature *signing.Signature) {
+	proof := a.newProof(b, signature)
 	changeCount := 1 + len(b.GetStateChanges()) // The batch itself counts too.
 	deleteCount, oldestOriginVersion := int64(0), uint64(noOrigin)
 	hashes := b.GetValueHashes()
@@ -150,6 +155,7 @@ func (a *applier) applyBatch(b batch.Batch, location index.Location) {
 		totalChanges:  previous.totalChanges + int64(changeCount),
 		totalDeletes:  previous.totalDeletes + deleteCount,
 	}, oldestOriginVersion)
+	a.proofs.proofs.Append(proof)
 	a.publishHead(b.GetClusterID())
 }
 

@@ -35,6 +35,8 @@ type Options struct {
 	// MayHoldLastCopy is for voters. Open then verifies every value, and the store removes
 	// no file after a read error in recovery, until RetryRecovery succeeds or AbandonUnreadFiles is called.
 	MayHoldLastCopy bool
+	// KeepsBatchHashes is for voters with TLS, which sign each batch that they send. See GetProof.
+	KeepsBatchHashes bool
 	// TrackRequests keeps the results of the last RequestWindow request IDs. Voters need it.
 	TrackRequests bool
 	RequestWindow int

@@ -149,7 +149,7 @@ func (s *Store) replayLog(name segment.Name, buffer *segment.Buffer) error {
 			if err := s.verifyBatch(b); err != nil {
 				return err
 			}
-			s.applyBatch(b, index.Location{Segment: name.ID, Offset: uint32(offset)})
+			s.applyBatch(b, index.Location{Segment: name.ID, Offset: uint32(offset)}, nil)
 		}
 		offset += b.GetSize()
 	}

@@ -41,6 +41,7 @@ type state struct {
 	requests         *requests.Table
 	retainedRequests *requests.Retained
 	journal          journal
+	proofs           proofQueue
 	segments         map[uint32]*segment.Segment // has every segment that index or journal refers to
 	pins             map[*Export]struct{}
 	// staged is nil unless an Install is staged at stagedCursor. Its writers also hold maintenanceMutex.
@@ -78,6 +79,7 @@ func (s *state) resetState(snapshot chunk.Snapshot, firstLogID uint32) {
 		requestsEnd:   s.requests.GetEnd(),
 		retainedEnd:   s.retainedRequests.GetEnd(),
 	})
+	s.proofs = proofQueue{firstIndex: snapshot.Position.Index + 1}
 	clear(s.pins)
 	s.resetDeltaLog()
 	s.staged, s.stagedCursor, s.lacksRequests = nil, 0, false

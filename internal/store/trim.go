@@ -70,6 +70,7 @@ func (t *trimmer) trimHistory() (hasDamagedFile bool) {
 	}
 	runSteps(t.mutex, func() bool { return t.index.TrimHistory(historyEnd) })
 	t.maintainDeltaLog(now)
+	t.trimProofs()
 	return hasDamagedFile
 }
 

@@ -108,7 +108,7 @@ func (n *testNode) startNode() {
 	copier := replica.New(replica.Options{
 		GetVoterSafeTime: clock.System{}.GetElapsed,
 		Name:             slot.Name, Region: slot.Region, Address: slot.Address, IsVoter: true,
-		Store: n.store, Liveness: n.liveness, Network: testNetwork, Clock: clock.System{}, Logger: logger,
+		Store: n.store, Liveness: n.liveness, Network: testNetwork, VoterNetwork: testNetwork, Clock: clock.System{}, Logger: logger,
 	})
 	n.ttlClock = new(ttlclock.Estimator)
 	n.ttlClock.RestoreSample(n.restoredTTLSample)

@@ -38,6 +38,8 @@ type IndexTransfer struct {
 	WithRequests bool
 	// OnReceive is called with the size of each chunk.
 	OnReceive func(size int)
+	// FetchHash, if set, returns a voter's hash of the state after the batch at index, or nil if the cluster's format version has none.
+	FetchHash func(ctx context.Context, index uint64) ([]byte, error)
 	// WaitForValues, if set, is called while the index at cut is staged in Store. If it
 	// returns true, a newer index is staged in its place. Otherwise that one is committed.
 	WaitForValues func(ctx context.Context, cut batch.Position) (needsNewerIndex bool)
@@ -78,16 +80,21 @@ func (t IndexTransfer) transferIndex(ctx context.Context, whilePinned func()) er
 		progress.SetMinSize(minProgressSize)
 		go renewSnapshot(ctx, connection, header.SnapshotId)
 		install := t.Store.BeginInstall()
+		check := hashCheck{install: install, fetchHash: t.FetchHash}
 		err = receiveChunks(ctx, connection, header.SnapshotId, func(chunks [][]byte) error {
 			for _, chunk := range chunks {
 				t.OnReceive(len(chunk))
 			}
+			defer check.startFetch(ctx, cancel)
 			return install.AddChunks(chunks)
 		})
 		if err != nil {
 			return errors.Join(context.Cause(ctx), err)
 		}
 		stopWatch()
+		if err := check.verifySnapshot(ctx); err != nil {
+			return err
+		}
 		if err := t.commitIndex(ctx, install); err != nil {
 			return err
 		}

@@ -2,10 +2,12 @@ package subscription
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/signing"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
 )
 
@@ -15,7 +17,8 @@ type delivery struct {
 	isPushed bool
 	pipeline *syncutil.Pipeline
 	// ctx ends with pipeline, and so ends the stream after a failure.
-	ctx context.Context
+	ctx  context.Context
+	keys keySlots
 
 	mutex sync.Mutex
 	// pendingCount is the number of batches in pipeline. The delivery holds Feed.applyLock while it is positive.
@@ -35,7 +38,7 @@ func (d *delivery) addPushingCount(change int32) {
 }
 
 // deliverBatch starts to apply the batch at index, unless the store has it. It does not retain data.
-func (d *delivery) deliverBatch(index uint64, data []byte) error {
+func (d *delivery) deliverBatch(index uint64, data []byte, signature *signing.Signature) error {
 	f, isNew := d.feed, d.beginBatch(index)
 	if d.isPushed {
 		f.recordPush(index)
@@ -52,7 +55,14 @@ func (d *delivery) deliverBatch(index uint64, data []byte) error {
 		if err != nil {
 			return f.convertUnpackError(index, err)
 		}
-		return f.applyBatch(d.ctx, received, packedSize, arrivalTime)
+		if received.GetIndex() != index { // Otherwise the store would reject a saved batch, which the auditor takes for a divergence.
+			return fmt.Errorf("batch %d has arrived in place of batch %d", received.GetIndex(), index)
+		}
+		verified, err := f.Verifier.verifyBatch(d.ctx, f.Store.GetHead(), received, signature)
+		if err != nil {
+			return fmt.Errorf("batch %d is refused: %w", index, err)
+		}
+		return f.applyBatch(d.ctx, received, verified, packedSize, arrivalTime)
 	}
 	return d.pipeline.Submit(task)
 }

@@ -50,7 +50,7 @@ func TestDeliveryRunsAheadOfTheStoreByABoundedDecodedSize(t *testing.T) {
 		resume, d, delivered := f.pauseApplies(), f.feed.startDelivery(t.Context(), true), make(chan error, editCount)
 		go func() {
 			for _, b := range batches {
-				delivered <- d.deliverBatch(b.GetIndex(), b.Pack())
+				delivered <- d.deliverBatch(b.GetIndex(), b.Pack(), nil)
 			}
 			result <- d.pipeline.Close()
 		}()
@@ -76,7 +76,7 @@ func TestDuplicateReplacesABatchThatFailsInAnotherPipeline(t *testing.T) {
 			if i == corruptOffset {
 				data[len(data)-1]++
 			}
-			require.NoError(t, d.deliverBatch(b.GetIndex(), data))
+			require.NoError(t, d.deliverBatch(b.GetIndex(), data, nil))
 			require.NoError(t, f.parent.Apply(b))
 		}
 		synctest.Wait()

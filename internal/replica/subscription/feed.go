@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/signing"
 	"github.com/dosmark/tidemark/internal/model/stage"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/replica/liveness"
@@ -40,6 +41,8 @@ type Feed struct {
 	Store    *store.Store
 	Liveness *liveness.Tracker
 	Pool     *transport.Pool
+	// Verifier is nil without TLS, and on a voter, whose Pool connects only to voters.
+	Verifier *Verifier
 	// Region is that of this node.
 	Region string
 	Stages stage.Recorder
@@ -126,9 +129,9 @@ func (f *Feed) convertUnpackError(index uint64, err error) error {
 
 // applyBatch requires applyLock. It retries while the disk fails: another upstream would not help, and flow control holds back this one.
 // received had packedSize bytes on the wire, and arrived at arrivalTime.
-func (f *Feed) applyBatch(ctx context.Context, received batch.Batch, packedSize int, arrivalTime time.Time) error {
+func (f *Feed) applyBatch(ctx context.Context, received batch.Batch, signature *signing.Signature, packedSize int, arrivalTime time.Time) error {
 	for {
-		err := f.Store.Apply(received)
+		err := f.Store.ApplySigned(received, signature)
 		f.recordApplyDuration(arrivalTime)
 		switch {
 		case err == nil:

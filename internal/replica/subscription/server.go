@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/dosmark/tidemark/internal/model/signing"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -26,6 +27,8 @@ type Server struct {
 	Reader *store.Reader
 	// IsCompressing is set on voters, because only they send to other regions.
 	IsCompressing bool
+	// Signer is set on a voter with TLS. Any other node passes on the signatures that it has verified.
+	Signer *signing.Signer
 
 	missingValues sync.Map // From subscription ID to *atomic.Pointer[peerpb.MissingValues].
 }
@@ -37,6 +40,7 @@ func (s *Server) Subscribe(request *peerpb.SubscribeRequest, stream peerpb.Repli
 	}
 	missing, stopTracking := s.trackMissingValues(request)
 	defer stopTracking()
+	var keys keySlots
 	for next := request.AfterIndex + 1; ; {
 		applied := s.Reader.GetBatchChannel(next)
 		group, err := s.ReadDecodableGroup(next, request.AcceptsDeltas, missing.Load())
@@ -52,7 +56,7 @@ func (s *Server) Subscribe(request *peerpb.SubscribeRequest, stream peerpb.Repli
 			}
 		}
 		next += uint64(len(group.Batches))
-		if err := stream.Send(group); err != nil {
+		if err := s.sendSigned(group, &keys, stream.Send); err != nil {
 			return err
 		}
 	}
@@ -71,6 +75,7 @@ func (s *Server) SubscribeBackup(stream peerpb.Replication_SubscribeBackupServer
 	}()
 	var isPulling, acceptsDeltas bool
 	var missing *peerpb.MissingValues
+	var keys keySlots
 	// sentIndex never decreases, so repeated pulls cost at most one copy of the journal.
 	var sentIndex, announcedIndex uint64
 	// announcementDue is nil unless announcedIndex has yet to be sent.
@@ -91,7 +96,7 @@ func (s *Server) SubscribeBackup(stream peerpb.Replication_SubscribeBackupServer
 			if sentIndex < headIndex {
 				applied = closedChannel
 			}
-			if err := stream.Send(group); err != nil {
+			if err := s.sendSigned(group, &keys, stream.Send); err != nil {
 				return err
 			}
 		case !isPulling && announcementDue == nil && headIndex > announcedIndex:

@@ -84,7 +84,7 @@ func (s *Subscription) receivePushes(connection *grpc.ClientConn, d *delivery) e
 		if err := group.UnmarshalOwned(encoding); err != nil {
 			return err
 		}
-		err := s.deliverBatches(d, afterIndex, group.Batches)
+		err := s.deliverBatches(d, afterIndex, &group)
 		if err == nil && s.feed.selectEncoding() > requested {
 			return errEncodingChanged
 		}
@@ -110,7 +110,7 @@ func (s *Subscription) receiveAnnouncements(connection *grpc.ClientConn, d *deli
 			return err
 		}
 		// Without the wait, a pull would stay ahead of a push subscription that has caught up.
-		err = s.deliverBatches(d, group.AfterIndex, group.Batches)
+		err = s.deliverBatches(d, group.AfterIndex, group)
 		err = cmp.Or(d.pipeline.Wait(), err)
 		if errors.Is(err, batch.ErrBaseMissing) {
 			return errEncodingChanged
@@ -146,16 +146,17 @@ func (f *Feed) isOverdue(ctx context.Context, index uint64) bool {
 	return false
 }
 
-func (s *Subscription) deliverBatches(d *delivery, afterIndex uint64, batches [][]byte) error {
+func (s *Subscription) deliverBatches(d *delivery, afterIndex uint64, group *peerpb.BatchGroup) error {
 	d.addPushingCount(1)
 	defer d.addPushingCount(-1)
-	for offset, data := range batches {
+	signatures := s.feed.Verifier.parseSignatures(group.Signatures, len(group.Batches), &d.keys)
+	for offset, data := range group.Batches {
 		index := afterIndex + 1 + uint64(offset)
 		s.receivedIndex.Store(index)
 		if s.source.Region != s.feed.Region {
 			s.feed.remoteBytes.Add(uint64(len(data)))
 		}
-		if err := d.deliverBatch(index, data); err != nil {
+		if err := d.deliverBatch(index, data, signatures[offset]); err != nil {
 			return err
 		}
 	}

@@ -13,8 +13,8 @@ const payloadField = 1
 
 // MarshalBuffers implements rpc.BufferMarshaler. All subscribers share the bytes of a batch.
 func (m *BatchGroup) MarshalBuffers() mem.BufferSlice {
-	const afterIndexField = 2
-	return marshalPayloads(m.Batches, protowire.AppendVarint(protowire.AppendTag(nil, afterIndexField, protowire.VarintType), m.AfterIndex))
+	otherFields, _ := (&BatchGroup{AfterIndex: m.AfterIndex, Signatures: m.Signatures}).MarshalVT() // No field of these can fail to encode.
+	return marshalPayloads(m.Batches, otherFields)
 }
 
 // UnmarshalOwned implements rpc.OwningUnmarshaler.

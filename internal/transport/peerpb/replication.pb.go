@@ -197,6 +197,8 @@ type NodeStatus struct {
 	ClusterName string `protobuf:"bytes,40,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
 	// The latest format version that the node reads. 0 identifies release 0.1.0.
 	MaxFormatVersion uint32 `protobuf:"varint,39,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
+	// The format version of the cluster at head. Release 0.4.0 sends 0.
+	FormatVersion uint32 `protobuf:"varint,92,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// Why the node cannot feed others, although the cluster may be healthy. Usually empty.
 	Impairment string `protobuf:"bytes,41,opt,name=impairment,proto3" json:"impairment,omitempty"`
 	// The number of nodes that are attached with is_backup. Always set.
@@ -475,6 +477,13 @@ func (x *NodeStatus) GetClusterName() string {
 func (x *NodeStatus) GetMaxFormatVersion() uint32 {
 	if x != nil {
 		return x.MaxFormatVersion
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
 	}
 	return 0
 }
@@ -1104,7 +1113,9 @@ type BatchGroup struct {
 	// In index order, for batch.Unpack.
 	Batches [][]byte `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
 	// Set by SubscribeBackup: the index before the first batch or, without batches, the announced head.
-	AfterIndex    uint64 `protobuf:"varint,2,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	AfterIndex uint64 `protobuf:"varint,2,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	// In the order of the batches, and omitted at the end if the sender has none.
+	Signatures    []*BatchSignature `protobuf:"bytes,3,rep,name=signatures,proto3" json:"signatures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1153,6 +1164,269 @@ func (x *BatchGroup) GetAfterIndex() uint64 {
 	return 0
 }
 
+func (x *BatchGroup) GetSignatures() []*BatchSignature {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
+// BatchSignature is a signing.Signature. It is empty if the sender has none.
+type BatchSignature struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// A stream or a response has 16 slots, each of which holds the last key that was sent for it.
+	KeySlot       uint32      `protobuf:"varint,2,opt,name=key_slot,json=keySlot,proto3" json:"key_slot,omitempty"`
+	Key           *SigningKey `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchSignature) Reset() {
+	*x = BatchSignature{}
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchSignature) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchSignature) ProtoMessage() {}
+
+func (x *BatchSignature) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchSignature.ProtoReflect.Descriptor instead.
+func (*BatchSignature) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *BatchSignature) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *BatchSignature) GetKeySlot() uint32 {
+	if x != nil {
+		return x.KeySlot
+	}
+	return 0
+}
+
+func (x *BatchSignature) GetKey() *SigningKey {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+// SigningKey is a signing.Key.
+type SigningKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PublicKey     []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	Chain         [][]byte               `protobuf:"bytes,2,rep,name=chain,proto3" json:"chain,omitempty"`
+	Endorsement   []byte                 `protobuf:"bytes,3,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SigningKey) Reset() {
+	*x = SigningKey{}
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SigningKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SigningKey) ProtoMessage() {}
+
+func (x *SigningKey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SigningKey.ProtoReflect.Descriptor instead.
+func (*SigningKey) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SigningKey) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *SigningKey) GetChain() [][]byte {
+	if x != nil {
+		return x.Chain
+	}
+	return nil
+}
+
+func (x *SigningKey) GetEndorsement() []byte {
+	if x != nil {
+		return x.Endorsement
+	}
+	return nil
+}
+
+// SavedBatchRequest names a batch, for which a voter that is behind waits briefly.
+type SavedBatchRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedBatchRequest) Reset() {
+	*x = SavedBatchRequest{}
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedBatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedBatchRequest) ProtoMessage() {}
+
+func (x *SavedBatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedBatchRequest.ProtoReflect.Descriptor instead.
+func (*SavedBatchRequest) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SavedBatchRequest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+type SignBatchesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Signatures    []*BatchSignature      `protobuf:"bytes,1,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignBatchesResponse) Reset() {
+	*x = SignBatchesResponse{}
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignBatchesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignBatchesResponse) ProtoMessage() {}
+
+func (x *SignBatchesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignBatchesResponse.ProtoReflect.Descriptor instead.
+func (*SignBatchesResponse) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *SignBatchesResponse) GetSignatures() []*BatchSignature {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
+type HashSnapshotResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HashSnapshotResponse) Reset() {
+	*x = HashSnapshotResponse{}
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HashSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HashSnapshotResponse) ProtoMessage() {}
+
+func (x *HashSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HashSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*HashSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *HashSnapshotResponse) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
 type OpenSnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Includes the request ID table, which only voters keep.
@@ -1163,7 +1437,7 @@ type OpenSnapshotRequest struct {
 
 func (x *OpenSnapshotRequest) Reset() {
 	*x = OpenSnapshotRequest{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[13]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1449,7 @@ func (x *OpenSnapshotRequest) String() string {
 func (*OpenSnapshotRequest) ProtoMessage() {}
 
 func (x *OpenSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[13]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1462,7 @@ func (x *OpenSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*OpenSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{13}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OpenSnapshotRequest) GetWithRequests() bool {
@@ -1207,7 +1481,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[14]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1493,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[14]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1506,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{14}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SnapshotHeader) GetSnapshotId() uint64 {
@@ -1251,7 +1525,7 @@ type ReadSnapshotRequest struct {
 
 func (x *ReadSnapshotRequest) Reset() {
 	*x = ReadSnapshotRequest{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[15]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1537,7 @@ func (x *ReadSnapshotRequest) String() string {
 func (*ReadSnapshotRequest) ProtoMessage() {}
 
 func (x *ReadSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[15]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1550,7 @@ func (x *ReadSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ReadSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{15}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadSnapshotRequest) GetSnapshotId() uint64 {
@@ -1295,7 +1569,7 @@ type RenewSnapshotRequest struct {
 
 func (x *RenewSnapshotRequest) Reset() {
 	*x = RenewSnapshotRequest{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[16]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1581,7 @@ func (x *RenewSnapshotRequest) String() string {
 func (*RenewSnapshotRequest) ProtoMessage() {}
 
 func (x *RenewSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[16]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1594,7 @@ func (x *RenewSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*RenewSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{16}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RenewSnapshotRequest) GetSnapshotId() uint64 {
@@ -1338,7 +1612,7 @@ type RenewSnapshotResponse struct {
 
 func (x *RenewSnapshotResponse) Reset() {
 	*x = RenewSnapshotResponse{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[17]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1624,7 @@ func (x *RenewSnapshotResponse) String() string {
 func (*RenewSnapshotResponse) ProtoMessage() {}
 
 func (x *RenewSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[17]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1637,7 @@ func (x *RenewSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*RenewSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{17}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{22}
 }
 
 type SnapshotChunk struct {
@@ -1377,7 +1651,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[18]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1663,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[18]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1676,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{18}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SnapshotChunk) GetSequence() uint64 {
@@ -1434,7 +1708,7 @@ type ReadValuesRequest struct {
 
 func (x *ReadValuesRequest) Reset() {
 	*x = ReadValuesRequest{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[19]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1720,7 @@ func (x *ReadValuesRequest) String() string {
 func (*ReadValuesRequest) ProtoMessage() {}
 
 func (x *ReadValuesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[19]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1733,7 @@ func (x *ReadValuesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadValuesRequest.ProtoReflect.Descriptor instead.
 func (*ReadValuesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{19}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReadValuesRequest) GetKeys() [][]byte {
@@ -1506,7 +1780,7 @@ type ReadValuesResponse struct {
 
 func (x *ReadValuesResponse) Reset() {
 	*x = ReadValuesResponse{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[20]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1792,7 @@ func (x *ReadValuesResponse) String() string {
 func (*ReadValuesResponse) ProtoMessage() {}
 
 func (x *ReadValuesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[20]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1805,7 @@ func (x *ReadValuesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadValuesResponse.ProtoReflect.Descriptor instead.
 func (*ReadValuesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{20}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReadValuesResponse) GetValues() [][]byte {
@@ -1572,7 +1846,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[21]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1858,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[21]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1871,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{21}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *VerifyRequest) GetWithValues() bool {
@@ -1623,7 +1897,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[22]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1909,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[22]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1922,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{22}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *VerifyResponse) GetPosition() *JournalPosition {
@@ -1697,7 +1971,7 @@ const file_internal_transport_peerpb_replication_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\"e\n" +
 	"\fProbeRequest\x12%\n" +
 	"\x0eposition_index\x18\x01 \x01(\x04R\rpositionIndex\x12.\n" +
-	"\x13with_missing_ranges\x18\x02 \x01(\bR\x11withMissingRanges\"\xf7\r\n" +
+	"\x13with_missing_ranges\x18\x02 \x01(\bR\x11withMissingRanges\"\x9e\x0e\n" +
 	"\n" +
 	"NodeStatus\x12*\n" +
 	"\x04peer\x18\x01 \x01(\v2\x16.tidemark.peer.v1.PeerR\x04peer\x12\x19\n" +
@@ -1740,7 +2014,8 @@ const file_internal_transport_peerpb_replication_proto_rawDesc = "" +
 	"\n" +
 	"lineage_id\x18H \x01(\tR\tlineageId\x12!\n" +
 	"\fcluster_name\x18( \x01(\tR\vclusterName\x12,\n" +
-	"\x12max_format_version\x18' \x01(\rR\x10maxFormatVersion\x12\x1e\n" +
+	"\x12max_format_version\x18' \x01(\rR\x10maxFormatVersion\x12%\n" +
+	"\x0eformat_version\x18\\ \x01(\rR\rformatVersion\x12\x1e\n" +
 	"\n" +
 	"impairment\x18) \x01(\tR\n" +
 	"impairment\x121\n" +
@@ -1794,12 +2069,33 @@ const file_internal_transport_peerpb_replication_proto_rawDesc = "" +
 	"\vafter_index\x18\x02 \x01(\x04R\n" +
 	"afterIndex\x12%\n" +
 	"\x0eaccepts_deltas\x18\x03 \x01(\bR\racceptsDeltas\x12F\n" +
-	"\x0emissing_values\x18\x04 \x01(\v2\x1f.tidemark.peer.v1.MissingValuesR\rmissingValues\"G\n" +
+	"\x0emissing_values\x18\x04 \x01(\v2\x1f.tidemark.peer.v1.MissingValuesR\rmissingValues\"\x89\x01\n" +
 	"\n" +
 	"BatchGroup\x12\x18\n" +
 	"\abatches\x18\x01 \x03(\fR\abatches\x12\x1f\n" +
 	"\vafter_index\x18\x02 \x01(\x04R\n" +
-	"afterIndex\":\n" +
+	"afterIndex\x12@\n" +
+	"\n" +
+	"signatures\x18\x03 \x03(\v2 .tidemark.peer.v1.BatchSignatureR\n" +
+	"signatures\"o\n" +
+	"\x0eBatchSignature\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x19\n" +
+	"\bkey_slot\x18\x02 \x01(\rR\akeySlot\x12.\n" +
+	"\x03key\x18\x03 \x01(\v2\x1c.tidemark.peer.v1.SigningKeyR\x03key\"c\n" +
+	"\n" +
+	"SigningKey\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x14\n" +
+	"\x05chain\x18\x02 \x03(\fR\x05chain\x12 \n" +
+	"\vendorsement\x18\x03 \x01(\fR\vendorsement\")\n" +
+	"\x11SavedBatchRequest\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"W\n" +
+	"\x13SignBatchesResponse\x12@\n" +
+	"\n" +
+	"signatures\x18\x01 \x03(\v2 .tidemark.peer.v1.BatchSignatureR\n" +
+	"signatures\"*\n" +
+	"\x14HashSnapshotResponse\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\":\n" +
 	"\x13OpenSnapshotRequest\x12#\n" +
 	"\rwith_requests\x18\x01 \x01(\bR\fwithRequests\"1\n" +
 	"\x0eSnapshotHeader\x12\x1f\n" +
@@ -1835,7 +2131,7 @@ const file_internal_transport_peerpb_replication_proto_rawDesc = "" +
 	"\x0fcomputed_digest\x18\x02 \x01(\x06R\x0ecomputedDigest\x12.\n" +
 	"\x13missing_value_count\x18\x03 \x01(\x04R\x11missingValueCount\x12;\n" +
 	"\x1adamaged_history_file_count\x18\x04 \x01(\x04R\x17damagedHistoryFileCount\x12'\n" +
-	"\x0fpending_history\x18\x05 \x01(\tR\x0ependingHistory2\xe4\x05\n" +
+	"\x0fpending_history\x18\x05 \x01(\tR\x0ependingHistory2\x9c\a\n" +
 	"\vReplication\x12K\n" +
 	"\x06Attach\x12\x1f.tidemark.peer.v1.AttachRequest\x1a\x1c.tidemark.peer.v1.NodeStatus(\x010\x01\x12O\n" +
 	"\tSubscribe\x12\".tidemark.peer.v1.SubscribeRequest\x1a\x1c.tidemark.peer.v1.BatchGroup0\x01\x12o\n" +
@@ -1845,7 +2141,9 @@ const file_internal_transport_peerpb_replication_proto_rawDesc = "" +
 	"\fReadSnapshot\x12%.tidemark.peer.v1.ReadSnapshotRequest\x1a\x1f.tidemark.peer.v1.SnapshotChunk0\x01\x12`\n" +
 	"\rRenewSnapshot\x12&.tidemark.peer.v1.RenewSnapshotRequest\x1a'.tidemark.peer.v1.RenewSnapshotResponse\x12[\n" +
 	"\n" +
-	"ReadValues\x12#.tidemark.peer.v1.ReadValuesRequest\x1a$.tidemark.peer.v1.ReadValuesResponse(\x010\x012\xa0\x01\n" +
+	"ReadValues\x12#.tidemark.peer.v1.ReadValuesRequest\x1a$.tidemark.peer.v1.ReadValuesResponse(\x010\x01\x12Y\n" +
+	"\vSignBatches\x12#.tidemark.peer.v1.SavedBatchRequest\x1a%.tidemark.peer.v1.SignBatchesResponse\x12[\n" +
+	"\fHashSnapshot\x12#.tidemark.peer.v1.SavedBatchRequest\x1a&.tidemark.peer.v1.HashSnapshotResponse2\xa0\x01\n" +
 	"\n" +
 	"Inspection\x12E\n" +
 	"\x05Probe\x12\x1e.tidemark.peer.v1.ProbeRequest\x1a\x1c.tidemark.peer.v1.NodeStatus\x12K\n" +
@@ -1863,7 +2161,7 @@ func file_internal_transport_peerpb_replication_proto_rawDescGZIP() []byte {
 	return file_internal_transport_peerpb_replication_proto_rawDescData
 }
 
-var file_internal_transport_peerpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_transport_peerpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_transport_peerpb_replication_proto_goTypes = []any{
 	(*Peer)(nil),                       // 0: tidemark.peer.v1.Peer
 	(*ProbeRequest)(nil),               // 1: tidemark.peer.v1.ProbeRequest
@@ -1878,17 +2176,22 @@ var file_internal_transport_peerpb_replication_proto_goTypes = []any{
 	(*UpdateSubscriptionResponse)(nil), // 10: tidemark.peer.v1.UpdateSubscriptionResponse
 	(*PullRequest)(nil),                // 11: tidemark.peer.v1.PullRequest
 	(*BatchGroup)(nil),                 // 12: tidemark.peer.v1.BatchGroup
-	(*OpenSnapshotRequest)(nil),        // 13: tidemark.peer.v1.OpenSnapshotRequest
-	(*SnapshotHeader)(nil),             // 14: tidemark.peer.v1.SnapshotHeader
-	(*ReadSnapshotRequest)(nil),        // 15: tidemark.peer.v1.ReadSnapshotRequest
-	(*RenewSnapshotRequest)(nil),       // 16: tidemark.peer.v1.RenewSnapshotRequest
-	(*RenewSnapshotResponse)(nil),      // 17: tidemark.peer.v1.RenewSnapshotResponse
-	(*SnapshotChunk)(nil),              // 18: tidemark.peer.v1.SnapshotChunk
-	(*ReadValuesRequest)(nil),          // 19: tidemark.peer.v1.ReadValuesRequest
-	(*ReadValuesResponse)(nil),         // 20: tidemark.peer.v1.ReadValuesResponse
-	(*VerifyRequest)(nil),              // 21: tidemark.peer.v1.VerifyRequest
-	(*VerifyResponse)(nil),             // 22: tidemark.peer.v1.VerifyResponse
-	(*Diagnosis)(nil),                  // 23: tidemark.peer.v1.Diagnosis
+	(*BatchSignature)(nil),             // 13: tidemark.peer.v1.BatchSignature
+	(*SigningKey)(nil),                 // 14: tidemark.peer.v1.SigningKey
+	(*SavedBatchRequest)(nil),          // 15: tidemark.peer.v1.SavedBatchRequest
+	(*SignBatchesResponse)(nil),        // 16: tidemark.peer.v1.SignBatchesResponse
+	(*HashSnapshotResponse)(nil),       // 17: tidemark.peer.v1.HashSnapshotResponse
+	(*OpenSnapshotRequest)(nil),        // 18: tidemark.peer.v1.OpenSnapshotRequest
+	(*SnapshotHeader)(nil),             // 19: tidemark.peer.v1.SnapshotHeader
+	(*ReadSnapshotRequest)(nil),        // 20: tidemark.peer.v1.ReadSnapshotRequest
+	(*RenewSnapshotRequest)(nil),       // 21: tidemark.peer.v1.RenewSnapshotRequest
+	(*RenewSnapshotResponse)(nil),      // 22: tidemark.peer.v1.RenewSnapshotResponse
+	(*SnapshotChunk)(nil),              // 23: tidemark.peer.v1.SnapshotChunk
+	(*ReadValuesRequest)(nil),          // 24: tidemark.peer.v1.ReadValuesRequest
+	(*ReadValuesResponse)(nil),         // 25: tidemark.peer.v1.ReadValuesResponse
+	(*VerifyRequest)(nil),              // 26: tidemark.peer.v1.VerifyRequest
+	(*VerifyResponse)(nil),             // 27: tidemark.peer.v1.VerifyResponse
+	(*Diagnosis)(nil),                  // 28: tidemark.peer.v1.Diagnosis
 }
 var file_internal_transport_peerpb_replication_proto_depIdxs = []int32{
 	0,  // 0: tidemark.peer.v1.NodeStatus.peer:type_name -> tidemark.peer.v1.Peer
@@ -1900,39 +2203,46 @@ var file_internal_transport_peerpb_replication_proto_depIdxs = []int32{
 	0,  // 6: tidemark.peer.v1.NodeStatus.voters:type_name -> tidemark.peer.v1.Peer
 	4,  // 7: tidemark.peer.v1.NodeStatus.requested_position:type_name -> tidemark.peer.v1.JournalPosition
 	3,  // 8: tidemark.peer.v1.NodeStatus.batch_ages:type_name -> tidemark.peer.v1.BatchAge
-	23, // 9: tidemark.peer.v1.NodeStatus.diagnosis:type_name -> tidemark.peer.v1.Diagnosis
+	28, // 9: tidemark.peer.v1.NodeStatus.diagnosis:type_name -> tidemark.peer.v1.Diagnosis
 	0,  // 10: tidemark.peer.v1.AttachRequest.peer:type_name -> tidemark.peer.v1.Peer
 	8,  // 11: tidemark.peer.v1.SubscribeRequest.missing_values:type_name -> tidemark.peer.v1.MissingValues
 	5,  // 12: tidemark.peer.v1.MissingValues.ranges:type_name -> tidemark.peer.v1.VersionRange
 	8,  // 13: tidemark.peer.v1.UpdateSubscriptionRequest.missing_values:type_name -> tidemark.peer.v1.MissingValues
 	8,  // 14: tidemark.peer.v1.PullRequest.missing_values:type_name -> tidemark.peer.v1.MissingValues
-	5,  // 15: tidemark.peer.v1.ReadValuesResponse.missing_ranges:type_name -> tidemark.peer.v1.VersionRange
-	4,  // 16: tidemark.peer.v1.VerifyResponse.position:type_name -> tidemark.peer.v1.JournalPosition
-	6,  // 17: tidemark.peer.v1.Replication.Attach:input_type -> tidemark.peer.v1.AttachRequest
-	7,  // 18: tidemark.peer.v1.Replication.Subscribe:input_type -> tidemark.peer.v1.SubscribeRequest
-	9,  // 19: tidemark.peer.v1.Replication.UpdateSubscription:input_type -> tidemark.peer.v1.UpdateSubscriptionRequest
-	11, // 20: tidemark.peer.v1.Replication.SubscribeBackup:input_type -> tidemark.peer.v1.PullRequest
-	13, // 21: tidemark.peer.v1.Replication.OpenSnapshot:input_type -> tidemark.peer.v1.OpenSnapshotRequest
-	15, // 22: tidemark.peer.v1.Replication.ReadSnapshot:input_type -> tidemark.peer.v1.ReadSnapshotRequest
-	16, // 23: tidemark.peer.v1.Replication.RenewSnapshot:input_type -> tidemark.peer.v1.RenewSnapshotRequest
-	19, // 24: tidemark.peer.v1.Replication.ReadValues:input_type -> tidemark.peer.v1.ReadValuesRequest
-	1,  // 25: tidemark.peer.v1.Inspection.Probe:input_type -> tidemark.peer.v1.ProbeRequest
-	21, // 26: tidemark.peer.v1.Inspection.Verify:input_type -> tidemark.peer.v1.VerifyRequest
-	2,  // 27: tidemark.peer.v1.Replication.Attach:output_type -> tidemark.peer.v1.NodeStatus
-	12, // 28: tidemark.peer.v1.Replication.Subscribe:output_type -> tidemark.peer.v1.BatchGroup
-	10, // 29: tidemark.peer.v1.Replication.UpdateSubscription:output_type -> tidemark.peer.v1.UpdateSubscriptionResponse
-	12, // 30: tidemark.peer.v1.Replication.SubscribeBackup:output_type -> tidemark.peer.v1.BatchGroup
-	14, // 31: tidemark.peer.v1.Replication.OpenSnapshot:output_type -> tidemark.peer.v1.SnapshotHeader
-	18, // 32: tidemark.peer.v1.Replication.ReadSnapshot:output_type -> tidemark.peer.v1.SnapshotChunk
-	17, // 33: tidemark.peer.v1.Replication.RenewSnapshot:output_type -> tidemark.peer.v1.RenewSnapshotResponse
-	20, // 34: tidemark.peer.v1.Replication.ReadValues:output_type -> tidemark.peer.v1.ReadValuesResponse
-	2,  // 35: tidemark.peer.v1.Inspection.Probe:output_type -> tidemark.peer.v1.NodeStatus
-	22, // 36: tidemark.peer.v1.Inspection.Verify:output_type -> tidemark.peer.v1.VerifyResponse
-	27, // [27:37] is the sub-list for method output_type
-	17, // [17:27] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	13, // 15: tidemark.peer.v1.BatchGroup.signatures:type_name -> tidemark.peer.v1.BatchSignature
+	14, // 16: tidemark.peer.v1.BatchSignature.key:type_name -> tidemark.peer.v1.SigningKey
+	13, // 17: tidemark.peer.v1.SignBatchesResponse.signatures:type_name -> tidemark.peer.v1.BatchSignature
+	5,  // 18: tidemark.peer.v1.ReadValuesResponse.missing_ranges:type_name -> tidemark.peer.v1.VersionRange
+	4,  // 19: tidemark.peer.v1.VerifyResponse.position:type_name -> tidemark.peer.v1.JournalPosition
+	6,  // 20: tidemark.peer.v1.Replication.Attach:input_type -> tidemark.peer.v1.AttachRequest
+	7,  // 21: tidemark.peer.v1.Replication.Subscribe:input_type -> tidemark.peer.v1.SubscribeRequest
+	9,  // 22: tidemark.peer.v1.Replication.UpdateSubscription:input_type -> tidemark.peer.v1.UpdateSubscriptionRequest
+	11, // 23: tidemark.peer.v1.Replication.SubscribeBackup:input_type -> tidemark.peer.v1.PullRequest
+	18, // 24: tidemark.peer.v1.Replication.OpenSnapshot:input_type -> tidemark.peer.v1.OpenSnapshotRequest
+	20, // 25: tidemark.peer.v1.Replication.ReadSnapshot:input_type -> tidemark.peer.v1.ReadSnapshotRequest
+	21, // 26: tidemark.peer.v1.Replication.RenewSnapshot:input_type -> tidemark.peer.v1.RenewSnapshotRequest
+	24, // 27: tidemark.peer.v1.Replication.ReadValues:input_type -> tidemark.peer.v1.ReadValuesRequest
+	15, // 28: tidemark.peer.v1.Replication.SignBatches:input_type -> tidemark.peer.v1.SavedBatchRequest
+	15, // 29: tidemark.peer.v1.Replication.HashSnapshot:input_type -> tidemark.peer.v1.SavedBatchRequest
+	1,  // 30: tidemark.peer.v1.Inspection.Probe:input_type -> tidemark.peer.v1.ProbeRequest
+	26, // 31: tidemark.peer.v1.Inspection.Verify:input_type -> tidemark.peer.v1.VerifyRequest
+	2,  // 32: tidemark.peer.v1.Replication.Attach:output_type -> tidemark.peer.v1.NodeStatus
+	12, // 33: tidemark.peer.v1.Replication.Subscribe:output_type -> tidemark.peer.v1.BatchGroup
+	10, // 34: tidemark.peer.v1.Replication.UpdateSubscription:output_type -> tidemark.peer.v1.UpdateSubscriptionResponse
+	12, // 35: tidemark.peer.v1.Replication.SubscribeBackup:output_type -> tidemark.peer.v1.BatchGroup
+	19, // 36: tidemark.peer.v1.Replication.OpenSnapshot:output_type -> tidemark.peer.v1.SnapshotHeader
+	23, // 37: tidemark.peer.v1.Replication.ReadSnapshot:output_type -> tidemark.peer.v1.SnapshotChunk
+	22, // 38: tidemark.peer.v1.Replication.RenewSnapshot:output_type -> tidemark.peer.v1.RenewSnapshotResponse
+	25, // 39: tidemark.peer.v1.Replication.ReadValues:output_type -> tidemark.peer.v1.ReadValuesResponse
+	16, // 40: tidemark.peer.v1.Replication.SignBatches:output_type -> tidemark.peer.v1.SignBatchesResponse
+	17, // 41: tidemark.peer.v1.Replication.HashSnapshot:output_type -> tidemark.peer.v1.HashSnapshotResponse
+	2,  // 42: tidemark.peer.v1.Inspection.Probe:output_type -> tidemark.peer.v1.NodeStatus
+	27, // 43: tidemark.peer.v1.Inspection.Verify:output_type -> tidemark.peer.v1.VerifyResponse
+	32, // [32:44] is the sub-list for method output_type
+	20, // [20:32] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_peerpb_replication_proto_init() }
@@ -1948,7 +2258,7 @@ func file_internal_transport_peerpb_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_peerpb_replication_proto_rawDesc), len(file_internal_transport_peerpb_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

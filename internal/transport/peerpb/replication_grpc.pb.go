@@ -27,6 +27,8 @@ const (
 	Replication_ReadSnapshot_FullMethodName       = "/tidemark.peer.v1.Replication/ReadSnapshot"
 	Replication_RenewSnapshot_FullMethodName      = "/tidemark.peer.v1.Replication/RenewSnapshot"
 	Replication_ReadValues_FullMethodName         = "/tidemark.peer.v1.Replication/ReadValues"
+	Replication_SignBatches_FullMethodName        = "/tidemark.peer.v1.Replication/SignBatches"
+	Replication_HashSnapshot_FullMethodName       = "/tidemark.peer.v1.Replication/HashSnapshot"
 )
 
 // ReplicationClient is the client API for Replication service.
@@ -59,6 +61,11 @@ type ReplicationClient interface {
 	// ReadValues answers each request with one response. RESOURCE_EXHAUSTED
 	// means that the node is busy, and that the caller should ask another.
 	ReadValues(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ReadValuesRequest, ReadValuesResponse], error)
+	// SignBatches returns a voter's signatures of the batch at the index and of some later ones.
+	// OUT_OF_RANGE means that the voter no longer has that batch.
+	SignBatches(ctx context.Context, in *SavedBatchRequest, opts ...grpc.CallOption) (*SignBatchesResponse, error)
+	// HashSnapshot returns the hash of a voter's state after the batch at the index.
+	HashSnapshot(ctx context.Context, in *SavedBatchRequest, opts ...grpc.CallOption) (*HashSnapshotResponse, error)
 }
 
 type replicationClient struct {
@@ -185,6 +192,26 @@ func (c *replicationClient) ReadValues(ctx context.Context, opts ...grpc.CallOpt
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Replication_ReadValuesClient = grpc.BidiStreamingClient[ReadValuesRequest, ReadValuesResponse]
 
+func (c *replicationClient) SignBatches(ctx context.Context, in *SavedBatchRequest, opts ...grpc.CallOption) (*SignBatchesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SignBatchesResponse)
+	err := c.cc.Invoke(ctx, Replication_SignBatches_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *replicationClient) HashSnapshot(ctx context.Context, in *SavedBatchRequest, opts ...grpc.CallOption) (*HashSnapshotResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(HashSnapshotResponse)
+	err := c.cc.Invoke(ctx, Replication_HashSnapshot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ReplicationServer is the server API for Replication service.
 // All implementations must embed UnimplementedReplicationServer
 // for forward compatibility.
@@ -215,6 +242,11 @@ type ReplicationServer interface {
 	// ReadValues answers each request with one response. RESOURCE_EXHAUSTED
 	// means that the node is busy, and that the caller should ask another.
 	ReadValues(grpc.BidiStreamingServer[ReadValuesRequest, ReadValuesResponse]) error
+	// SignBatches returns a voter's signatures of the batch at the index and of some later ones.
+	// OUT_OF_RANGE means that the voter no longer has that batch.
+	SignBatches(context.Context, *SavedBatchRequest) (*SignBatchesResponse, error)
+	// HashSnapshot returns the hash of a voter's state after the batch at the index.
+	HashSnapshot(context.Context, *SavedBatchRequest) (*HashSnapshotResponse, error)
 	mustEmbedUnimplementedReplicationServer()
 }
 
@@ -248,6 +280,12 @@ func (UnimplementedReplicationServer) RenewSnapshot(context.Context, *RenewSnaps
 }
 func (UnimplementedReplicationServer) ReadValues(grpc.BidiStreamingServer[ReadValuesRequest, ReadValuesResponse]) error {
 	return status.Error(codes.Unimplemented, "method ReadValues not implemented")
+}
+func (UnimplementedReplicationServer) SignBatches(context.Context, *SavedBatchRequest) (*SignBatchesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SignBatches not implemented")
+}
+func (UnimplementedReplicationServer) HashSnapshot(context.Context, *SavedBatchRequest) (*HashSnapshotResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method HashSnapshot not implemented")
 }
 func (UnimplementedReplicationServer) mustEmbedUnimplementedReplicationServer() {}
 func (UnimplementedReplicationServer) testEmbeddedByValue()                     {}
@@ -360,6 +398,42 @@ func _Replication_ReadValues_Handler(srv interface{}, stream grpc.ServerStream) 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Replication_ReadValuesServer = grpc.BidiStreamingServer[ReadValuesRequest, ReadValuesResponse]
 
+func _Replication_SignBatches_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SavedBatchRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicationServer).SignBatches(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replication_SignBatches_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicationServer).SignBatches(ctx, req.(*SavedBatchRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Replication_HashSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SavedBatchRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicationServer).HashSnapshot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replication_HashSnapshot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicationServer).HashSnapshot(ctx, req.(*SavedBatchRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Replication_ServiceDesc is the grpc.ServiceDesc for Replication service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -374,6 +448,14 @@ var Replication_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RenewSnapshot",
 			Handler:    _Replication_RenewSnapshot_Handler,
+		},
+		{
+			MethodName: "SignBatches",
+			Handler:    _Replication_SignBatches_Handler,
+		},
+		{
+			MethodName: "HashSnapshot",
+			Handler:    _Replication_HashSnapshot_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -1,0 +1,167 @@
+package replica
+
+import (
+	"errors"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/dev/faultfs"
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
+	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/replica/liveness"
+	"github.com/dosmark/tidemark/internal/replica/snapshot"
+	"github.com/dosmark/tidemark/internal/replica/tree"
+	"github.com/dosmark/tidemark/internal/serving/auth"
+	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/testing/testtls"
+	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+)
+
+const policyKey = "policy"
+
+// newSignedCluster returns a cluster whose nodes sign and verify as they do with TLS.
+func newSignedCluster(t *testing.T, voterCount int, retention store.Retention) *testCluster {
+	return startTestCluster(&testCluster{t: t, retention: retention, authority: testtls.NewAuthority(t.TempDir(), "")}, voterCount)
+}
+
+func (c *testCluster) addSigning(options *Options) {
+	switch opened := options.Store; {
+	case c.authority == nil:
+	case options.IsVoter:
+		options.Signer = testtls.LoadSigner(c.authority.GetFiles(auth.RoleVoter, options.Name))
+	default:
+		options.NewSignerCheck = c.authority.NewSignerCheck(func() *clusterstate.State { return opened.GetHead().State })
+	}
+}
+
+// startForger saves genuine, and returns a node with the same journal that has forged in its place. It follows no other node.
+func (c *testCluster) startForger(genuine, forged []byte) *peerpb.NodeStatus {
+	forger := c.startNode(Options{Name: "forger", Region: replicaRegion, IsVoter: true}, faultfs.NewMemory(0))
+	c.publishBatch(func() batch.Batch {
+		for _, saved := range c.published {
+			require.NoError(c.t, forger.applyBatch(saved.Batch))
+		}
+		forgedJournal := batchtest.NewJournal()
+		forgedJournal.Builder = c.journal.GetCluster().NewBuilder(batchtest.ClusterID, c.journal.GetPrevious(), 1)
+		require.NoError(c.t, forger.applyBatch(forgedJournal.BuildBatch(batchtest.Write{Key: policyKey, Value: forged})))
+		return c.journal.BuildBatch(batchtest.Write{Key: policyKey, Value: genuine})
+	})
+	c.requireConverged(c.voters...)
+	return forger.buildNodeStatus()
+}
+
+// newIdleReplica returns an empty replica that copies only what the test tells it to.
+func (c *testCluster) newIdleReplica(upstream *peerpb.NodeStatus) *Replicator {
+	options := Options{
+		Name: "victim", Region: replicaRegion, Store: c.openStore(faultfs.NewMemory(0), false), Liveness: liveness.NewTracker(clock.System{}),
+		Network: transport.Network{Dialer: c}, VoterNetwork: transport.Network{Dialer: c}, Clock: clock.System{}, Logger: slog.New(slog.DiscardHandler),
+	}
+	c.addSigning(&options)
+	replica := New(options)
+	replica.view.Store(&tree.View{Upstream: upstream})
+	c.t.Cleanup(replica.pool.Close)
+	c.t.Cleanup(replica.voters.pool.Close)
+	return replica
+}
+
+func (c *testCluster) installIndex(replica *Replicator, source *peerpb.Peer) error {
+	transfer := replica.newIndexTransfer(source)
+	return transfer.Install(c.t.Context(), func() {})
+}
+
+func TestSnapshotThatOnlyAParentHasMadeIsRefused(t *testing.T) {
+	t.Parallel()
+	genuine, colliding := batchtest.NewCollidingValues(1000)
+	for name, forged := range map[string][]byte{"another value": []byte("allow"), "a colliding value": colliding} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newSignedCluster(t, 1, store.Retention{})
+			forger := c.startForger(genuine, forged)
+			replica := c.newIdleReplica(forger)
+			require.ErrorIs(t, c.installIndex(replica, forger.Peer), snapshot.ErrForged)
+			require.Zero(t, replica.options.Store.GetHead().Index)
+			require.NoError(t, c.installIndex(replica, c.voters[0].self))
+		})
+	}
+}
+
+func TestSnapshotIsRefusedWhileNoVoterAnswers(t *testing.T) {
+	t.Parallel()
+	c := newSignedCluster(t, 1, store.Retention{})
+	forger := c.startForger([]byte("deny"), []byte("allow"))
+	c.voters[0].stop()
+	replica := c.newIdleReplica(forger)
+	require.ErrorIs(t, c.installIndex(replica, forger.Peer), errNoVoter)
+	require.Zero(t, replica.options.Store.GetHead().Index)
+}
+
+func TestFetchedValueThatOnlyAParentHasMadeIsRefused(t *testing.T) {
+	t.Parallel()
+	c := newSignedCluster(t, 1, store.Retention{})
+	genuine, forged := batchtest.NewCollidingValues(1000)
+	forger := c.startForger(genuine, forged)
+	replica := c.newIdleReplica(forger)
+	require.NoError(t, c.installIndex(replica, c.voters[0].self))
+	require.Equal(t, forger.Peer.Address, copyTopology{replica}.ListFetchSources()[0].Address)
+
+	_, err := replica.options.Store.Get([]byte(policyKey), store.HeadCursor, nil)
+	missing, isMissing := errors.AsType[*store.MissingValueError](err)
+	require.True(t, isMissing, "%v", err)
+	require.NoError(t, replica.FetchValues(t.Context(), []store.ValueRef{{Key: missing.Key, Version: missing.Version}}))
+	record, err := replica.options.Store.Get([]byte(policyKey), store.HeadCursor, nil)
+	require.NoError(t, err)
+	require.Equal(t, genuine, record.Value)
+}
+
+func TestSignaturesPassDownTheTree(t *testing.T) {
+	t.Parallel()
+	c := newSignedCluster(t, 3, store.Retention{})
+	c.putKeys(10, 100)
+	var dialer faultyDialer
+	var replicas []*testNode
+	for range 6 {
+		replicas = append(replicas, c.startReplica(func(options *Options) { options.VoterNetwork.Dialer = &dialer }))
+	}
+	c.waitForTree(replicas)
+	c.requireConverged(replicas...)
+	dialer.isBroken.Store(true)
+	c.putKeys(10, 100)
+	c.requireConverged(replicas...)
+}
+
+// A parent that has restarted has batches without signatures, and can keep them for longer than the voters do.
+func TestReplicaTakesASnapshotOfBatchesThatNoVoterCanSign(t *testing.T) {
+	t.Parallel()
+	c := newSignedCluster(t, 1, store.Retention{MinAge: time.Second, MaxAge: time.Second})
+	c.retention = store.Retention{}
+	parent := c.startReplica()
+	c.waitUntilLive(parent)
+	child := c.newIdleReplica(parent.buildNodeStatus())
+	require.NoError(t, c.installIndex(child, parent.self))
+	childIndex := child.options.Store.GetHead().Index
+	c.waitUntil("the voter has trimmed the child's next batch", func() bool { return c.voters[0].getHead().TrimIndex > childIndex+1 })
+	c.waitUntil("the voter has dropped its proof", func() bool { return c.voters[0].options.Store.GetProof(childIndex+1) == nil })
+	parent.stop()
+	parent = c.startReplicaOnDisk(parent.disk)
+
+	needsSnapshot := func() bool {
+		status, err := child.probePeer(t.Context(), parent.self, &peerpb.ProbeRequest{})
+		require.NoError(t, err)
+		return tree.NeedsSnapshot(childIndex, status)
+	}
+	c.waitUntilLive(parent)
+	if parent.snapshotCount.Load() == 0 { // On a starved machine, the parent has fallen behind the voter's trim point too.
+		require.False(t, needsSnapshot())
+	}
+	failure := make(chan error, 1)
+	child.feed.Subscribe(t.Context(), newTarget(parent.self, transport.ClassJournal), false, func(err error) { failure <- err })
+	require.Error(t, <-failure)
+	require.Equal(t, childIndex, child.options.Store.GetHead().Index)
+	require.True(t, needsSnapshot())
+}

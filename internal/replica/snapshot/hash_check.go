@@ -1,0 +1,63 @@
+package snapshot
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/dosmark/tidemark/internal/store"
+)
+
+// ErrForged reports a snapshot that is consistent in itself, but is not the voters' state.
+var ErrForged = errors.New("the snapshot differs from a voter's state")
+
+// hashCheck compares a snapshot with a voter's state at its cut. The voter hashes its state while the chunks
+// arrive, because it may have trimmed the cut by the end of a long transfer.
+type hashCheck struct {
+	install *store.Install
+	// fetchHash is IndexTransfer.FetchHash.
+	fetchHash func(context.Context, uint64) ([]byte, error)
+	// expectedHash is nil until the cut is known.
+	expectedHash chan []byte
+}
+
+// startFetch asks for the hash once the cut is known. It calls cancel if that fails.
+func (c *hashCheck) startFetch(ctx context.Context, cancel context.CancelCauseFunc) {
+	cut, isKnown := c.install.GetCut()
+	if c.fetchHash == nil || c.expectedHash != nil || !isKnown {
+		return
+	}
+	c.expectedHash = make(chan []byte, 1)
+	go func() {
+		hash, err := c.fetchHash(ctx, cut.Index)
+		if err != nil {
+			cancel(fmt.Errorf("no voter confirms the snapshot at batch %d: %w", cut.Index, err))
+			return
+		}
+		c.expectedHash <- hash
+	}()
+}
+
+// verifySnapshot follows the last chunk.
+func (c *hashCheck) verifySnapshot(ctx context.Context) error {
+	if c.fetchHash == nil {
+		return nil
+	}
+	if c.expectedHash == nil {
+		return errors.New("the snapshot has no header")
+	}
+	actual, err := c.install.ComputeSnapshotHash()
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case expected := <-c.expectedHash:
+		if expected == nil {
+			return nil
+		}
+		if err == nil && !bytes.Equal(actual[:], expected) {
+			err = fmt.Errorf("%w: its hash is %x, expected %x", ErrForged, actual, expected)
+		}
+		return err
+	}
+}
