@@ -228,7 +228,7 @@ func (c *Core) orderSubmissions() {
 		size += submission.Size
 		c.completeSubmission(submission, c.sequencer.Add(submission.Request, c.proposeBatch))
 		if submission.needsReceipt && submission.Err == nil {
-			c.flow.queueReceipt(submission, c.sequencer.HasEntries(), c.sequencer.MayNeedRevalidation)
+			c.flow.queueReceipt(submission, c.sequencer.HasEntries(), c.sequencer.NeedsRevalidation)
 		}
 	}
 }

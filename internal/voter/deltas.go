@@ -9,6 +9,8 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/compression"
+	"github.com/dosmark/tidemark/internal/model/identity"
+	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
@@ -86,3 +88,12 @@ func (s *DeltaSender) PackBatch(message *consensus.Append) []byte {
 
 // RecordMissingBase makes the retransmission of any batch that was sent so far whole.
 func (s *DeltaSender) RecordMissingBase() { s.backoff.RecordMissingBase(s.sentIndex) }
+
+// canRead reports whether the saved grants let client read key. Every client may without TLS.
+func (v *Voter) canRead(client identity.Client, key []byte) bool {
+	if v.options.Permissions == nil {
+		return true
+	}
+	rights := v.options.Permissions.GetPolicy().GetRights(client)
+	return rights.CheckRead(kv.Range{Key: key}) == nil
+}

@@ -81,13 +81,13 @@ func (s feedbackSet) measureCommonFeedDelay(now time.Duration) time.Duration {
 
 // queueReceipt follows the ordering of submission. isInOpenBatch is false if all of its writes are in sealed batches.
 // It omits the writes for which needsValues is true, because a node releases the values of a write with a receipt (K1034).
-func (f *flowController) queueReceipt(submission *Submission, isInOpenBatch bool, needsValues func(*peerpb.ForwardedWrite) bool) {
+func (f *flowController) queueReceipt(submission *Submission, isInOpenBatch bool, needsValues func(session, sequence uint64) bool) {
 	receipt := Receipt{&peerpb.ForwardReceipt{Epoch: submission.Epoch, Session: submission.Session}, f.history.lastIndex, submission.receipts}
 	if isInOpenBatch {
 		receipt.index++
 	}
 	for _, write := range submission.Writes {
-		if !needsValues(write) {
+		if !needsValues(submission.Session, write.Sequence) {
 			receipt.Sequences = append(receipt.Sequences, write.Sequence)
 		}
 	}

@@ -239,6 +239,8 @@ func (v *Voter) prepareRequest(sender *sequencer.Sender, forwarded *peerpb.Forwa
 	}
 	if v.options.Config.DisableCompression {
 		request.DropEncodings()
+	} else {
+		request.RebaseDeltas(v.options.Store.Reader, v.canRead)
 	}
 	request.Sender = sender
 	request.LookUpSaved(v.options.Store.Reader)

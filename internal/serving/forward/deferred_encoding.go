@@ -54,8 +54,9 @@ func (f *Forwarder) encodeOnArrival(request *Request) {
 
 // deferredWrite is the write at index in a message, whose values are not encoded yet.
 type deferredWrite struct {
-	index   int
-	request Request
+	index       int
+	request     Request
+	encodedSize *atomic.Int64
 }
 
 // takeDeferredWrites returns those of message, which the session must just have returned. Any later copy of them has plain values.
@@ -64,7 +65,7 @@ func (s *Session) takeDeferredWrites(message *peerpb.ForwardRequest) (writes []d
 		pending := s.findRequest(write.Sequence)
 		if pending.isEncodingDeferred && write.GetTransaction() != nil {
 			pending.isEncodingDeferred = false
-			writes = append(writes, deferredWrite{index, pending.Request})
+			writes = append(writes, deferredWrite{index, pending.Request, &pending.encodedSize})
 		}
 	}
 	return writes
@@ -98,5 +99,6 @@ func (d *deferredWrite) encodeCopy(original *peerpb.ForwardedWrite, saved *store
 		return true
 	})
 	d.request.encoded.replaceValues(copied)
+	d.encodedSize.Store(int64(copied.SizeVT()))
 	return copied
 }

@@ -40,7 +40,9 @@ func newPendingRequest(request Request, callback func(Result)) *pendingRequest {
 	}
 	plainSize := write.SizeVT()
 	request.encoded.replaceValues(write)
-	return &pendingRequest{Request: request, write: write, callback: callback, size: plainSize, mayBeDeferred: mayBeDeferred(request.Transaction)}
+	pending := &pendingRequest{Request: request, write: write, callback: callback, size: plainSize, mayBeDeferred: mayBeDeferred(request.Transaction)}
+	pending.encodedSize.Store(int64(write.SizeVT()))
+	return pending
 }
 
 // newCloseRequest returns a new message, because a sender may still be encoding write.

@@ -11,22 +11,23 @@ import (
 const (
 	// valueRetention is how long a request with a receipt keeps its values.
 	valueRetention = 500 * time.Millisecond
-	// The requests with receipts stay within minReceiptWindowSize plus the bytes that the node has applied in about
+	// The requests with receipts stay within minReceiptWindowSize plus the bytes that the feed has carried in about
 	// the last receiptWindowDuration. That bounds what its own writes add to its lag (K1033).
 	minReceiptWindowSize, receiptWindowDuration = 1 << 20, 3 * time.Second
 )
 
-// recordAppliedSize adds the uncompressed size of saved to the receipt window.
-func (s *Session) recordAppliedSize(saved batch.Batch, now time.Duration) {
-	size := 0
-	for entry := range saved.GetEntries() {
-		size += minElementSize
-		for mutation := range entry.GetMutations() {
-			size += len(mutation.Key) + mutation.Value.Size
-		}
+// measureFeedSize counts an edit as its delta, and any other value in its stored form (K1080).
+func measureFeedSize(saved batch.Batch) int {
+	if saved.HasDeltas() {
+		return len(saved.Pack())
 	}
+	return saved.GetSize()
+}
+
+// recordAppliedSize adds the size of saved in the feed to the receipt window.
+func (s *Session) recordAppliedSize(saved batch.Batch, now time.Duration) {
 	s.receiptWindow.AdvanceTime(now)
-	s.receiptWindow.RecordCompleted(size)
+	s.receiptWindow.RecordCompleted(s.MeasureFeedSize(saved))
 }
 
 // ObserveReceipt takes the requests of receipt out of their windows, whose latency then excludes this node's own lag (K869).
@@ -54,8 +55,8 @@ func (s *Session) applyReceipt(pending *pendingRequest, now time.Duration) {
 	window.recordResult(pending, &s.path, now)
 	window.setInFlight(pending, false)
 	s.addPendingSize(pending, -pending.size)
-	pending.hasReceipt = true
-	s.receiptSize += pending.size
+	pending.hasReceipt, pending.receiptSize = true, int(pending.encodedSize.Load())
+	s.receiptSize += pending.receiptSize
 }
 
 // applyHeldReceipts follows the first batch after lacksFeed. After a partition, the stream to the writer can open before the feed does.
@@ -76,7 +77,7 @@ func (s *Session) discardReceipt(pending *pendingRequest) {
 	pending.hasHeldReceipt = false
 	if pending.hasReceipt {
 		pending.hasReceipt = false
-		s.receiptSize -= pending.size
+		s.receiptSize -= pending.receiptSize
 		s.addPendingSize(pending, pending.size)
 	}
 }

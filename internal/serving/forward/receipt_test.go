@@ -1,12 +1,16 @@
 package forward
 
 import (
+	"bytes"
+	"crypto/rand"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/voter/sequencer"
 )
 
 func newReceipt(message *peerpb.ForwardRequest) *peerpb.ForwardReceipt {
@@ -90,4 +94,50 @@ func TestWriteWithAReceiptReleasesItsValues(t *testing.T) {
 			require.Equal(t, cursor, cluster.getCursor())
 		}
 	}
+}
+
+// editDocument saves an edit of one byte through another session, and returns its batch.
+func (c *testCluster) editDocument(sessionID uint64, document []byte) batch.Batch {
+	_, message := c.startSession(sessionID, c.newEditRequest(document))
+	request, err := sequencer.DecodeRequest(message, c.store.ReadBase)
+	require.NoError(c.t, err)
+	require.NoError(c.t, c.writer.Add(request, c.saveBatch))
+	sealed := c.writer.Seal(nil)
+	c.saveBatch(sealed)
+	return sealed
+}
+
+func (c *testCluster) newEditRequest(document []byte) Request {
+	document[0]++
+	request := Request{Transaction: txn.New(txn.NewPut([]byte("document"), bytes.Clone(document))), Rights: fullRights{}}
+	request.EncodeValues(c.store.Reader)
+	return request
+}
+
+// K1080. The edits have 15 MB as whole values, and less than 100 KB on the link.
+func TestReceiptWindowCountsEditsAtTheirSizeOnTheLink(t *testing.T) {
+	const editCount, maxEditSize = 300, 300
+	cluster, document := newTestCluster(t), make([]byte, 50_000)
+	_, _ = rand.Read(document) // It never fails.
+	cluster.editDocument(2, document)
+	session, _ := cluster.startSession(1, Request{Transaction: put})
+	for index := range uint64(editCount) {
+		session.ObserveBatch(cluster.editDocument(3+index, document), 0)
+	}
+	require.Less(t, session.receiptWindow.GetSize(), minReceiptWindowSize+editCount*maxEditSize)
+
+	for index := range editCount {
+		request := cluster.newEditRequest(document)
+		if index%2 == 0 {
+			request.encoded, request.isEncodingDeferred = encodedTransaction{}, true
+		}
+		session.Submit(request, nil, 0)
+		message := session.TakeMessage(0)
+		require.NotNil(t, message, "edit %d", index)
+		encodeDeferredWrites(message, session.takeDeferredWrites(message), cluster.store.Reader)
+		session.ObserveReceipt(newReceipt(message), 1)
+	}
+	require.False(t, session.isReceiptWindowFull, "the node's own edits count at that size too")
+	session.CancelAll(ErrUnavailable)
+	require.Zero(t, session.receiptSize)
 }

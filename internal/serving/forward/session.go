@@ -2,6 +2,7 @@ package forward
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
@@ -37,6 +38,8 @@ type Session struct {
 	ClusterID []byte
 	// Features is what the writer understands.
 	Features batch.Features
+	// MeasureFeedSize returns the bytes that a batch took on the link to this node. A simulated link may replace it.
+	MeasureFeedSize func(batch.Batch) int
 
 	id uint64
 	// applied is the last batch read. No pending request is in it or before it.
@@ -94,6 +97,10 @@ type pendingRequest struct {
 	mayBeDeferred bool
 	// hasReceipt is true once the writer has reported that the request has left the path. It then counts toward no window, and is not resent in that epoch.
 	hasReceipt bool
+	// encodedSize is the size of the write with its encoded values, which encodeDeferredWrites sets without the lock.
+	// receiptSize is what it was when the receipt arrived.
+	encodedSize atomic.Int64
+	receiptSize int
 	// hasHeldReceipt is as in applyReceipt, and lacksValues is true after releaseValues.
 	hasHeldReceipt, lacksValues bool
 	// isSent is true if a copy was sent in the epoch of Session.applied, and so may be ordered.
@@ -139,7 +146,7 @@ func NewSession(id uint64) *Session {
 	return &Session{
 		id: id, firstSequence: 1, pendingSizes: map[sizeAccount]int{}, closeCounts: map[scopedRequestID]int{},
 		windows: [...]sendWindow{{size: initialWindowSize}, {size: initialWindowSize}, {size: initialWindowSize}}, path: newPathState(),
-		receiptWindow: admission.Window{MinSize: minReceiptWindowSize, Duration: receiptWindowDuration},
+		receiptWindow: admission.Window{MinSize: minReceiptWindowSize, Duration: receiptWindowDuration}, MeasureFeedSize: measureFeedSize,
 	}
 }
 
@@ -510,7 +517,7 @@ func (s *Session) completeRequest(pending *pendingRequest, result Result) {
 	}
 	s.windows[pending.class].setInFlight(pending, false)
 	if pending.hasReceipt {
-		s.receiptSize -= pending.size
+		s.receiptSize -= pending.receiptSize
 	} else {
 		s.addPendingSize(pending, -pending.size)
 	}

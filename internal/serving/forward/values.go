@@ -1,27 +1,18 @@
 package forward
 
 import (
-	"bytes"
-
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/compression"
-	"github.com/dosmark/tidemark/internal/model/delta"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/txn"
-	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
-const (
-	// A delta has at most 1/maxDeltaDivisor of its value's size. One of 1/goodDeltaDivisor ends the search for a base.
-	maxDeltaDivisor, goodDeltaDivisor = 8, 32
-	// A hot key changes between a client's read and its write. The search therefore covers
-	// up to maxBaseCount versions, if they were replaced within maxBaseAge cursors of the head.
-	maxBaseCount, maxBaseAge = 16, 4096
-)
+// A hot key changes between a client's read and its write. The search for a base therefore covers up to maxBaseCount versions.
+const maxBaseCount = 16
 
 // ReadRights tells which keys the author of a request may read.
 type ReadRights interface{ CanRead(keys kv.Range) bool }
@@ -70,43 +61,14 @@ func (r *Request) EncodeValues(saved *store.Reader) {
 // encodeValue returns nil if the value of put is best sent as it is. The size of a delta reveals something of its base.
 func (r *Request) encodeValue(saved *store.Reader, put *txn.Operation) *peerpb.EncodedValue {
 	if len(put.Value) >= batch.MinDeltaValueSize && r.Rights != nil && r.Rights.CanRead(kv.Range{Key: put.Key}) {
-		if baseVersion, data := findDelta(saved, put); baseVersion != 0 {
-			return &peerpb.EncodedValue{Data: data, BaseVersion: baseVersion, Hash: kv.HashValue(put.Value)}
+		if found := saved.FindDelta(put.Key, put.Value, maxBaseCount); found.BaseVersion != 0 {
+			return &peerpb.EncodedValue{Data: found.Data, BaseVersion: found.BaseVersion, Hash: kv.HashValue(put.Value)}
 		}
 	}
 	if data := compression.CompressValue(put.Value); data != nil {
 		return &peerpb.EncodedValue{Data: data}
 	}
 	return nil
-}
-
-type searchBuffers struct{ base, delta []byte }
-
-var searchBufferList = syncutil.NewFreeList(func() *searchBuffers { return new(searchBuffers) })
-
-// findDelta returns a small delta from a recent saved version of the key of put, or a baseVersion of 0.
-func findDelta(saved *store.Reader, put *txn.Operation) (baseVersion uint64, data []byte) {
-	buffers := searchBufferList.Get()
-	defer searchBufferList.Put(buffers)
-	head := saved.GetHead()
-	cursor, maxSize := head.Cursor, len(put.Value)/maxDeltaDivisor
-	for range maxBaseCount {
-		base, err := saved.Get(put.Key, cursor, buffers.base)
-		if err != nil || !base.Exists() {
-			break
-		}
-		buffers.base = base.Value
-		if encoded, isEncoded := delta.AppendEncoded(buffers.delta[:0], base.Value, put.Value, maxSize); isEncoded {
-			baseVersion, data, buffers.delta = base.Version, bytes.Clone(encoded), encoded
-			maxSize = len(encoded) - 1
-		}
-		isGood := baseVersion != 0 && len(data) <= len(put.Value)/goodDeltaDivisor
-		if isGood || base.Version+maxBaseAge < head.Cursor || base.Version <= head.CompactCursor {
-			break
-		}
-		cursor, maxSize = base.Version-1, min(maxSize, 2*len(put.Value)/goodDeltaDivisor)
-	}
-	return baseVersion, data
 }
 
 // restorePlainValues makes every later copy of the write independent of bases, one of which the writer may lack.
@@ -116,4 +78,5 @@ func (p *pendingRequest) restorePlainValues() {
 		p.write = proto.CloneOf(p.write) // A sender may still be encoding the original.
 		p.write.Kind, p.write.EncodedValues = &peerpb.ForwardedWrite_Transaction{Transaction: p.Transaction}, nil
 	}
+	p.encodedSize.Store(int64(p.size))
 }

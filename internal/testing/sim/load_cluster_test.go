@@ -136,8 +136,9 @@ func startLoadCluster(t *testing.T, rate float64) *loadCluster {
 	t.Parallel()
 	c := &loadCluster{simulation: simulation{random: rand.New(rand.NewPCG(1, 0))}, t: t}
 	for i, delay := range loadGatewayDelays {
-
-		c.gateways = append(c.gateways, &loadGateway{session: forward.NewSession(uint64(i)), region: fmt.Sprint("region-", i), link: loadLink{delay: delay, rate: rate}})
+		session := forward.NewSession(uint64(i))
+		session.MeasureFeedSize = getUncompressedSize // That is what sendBatch charges.
+		c.gateways = append(c.gateways, &loadGateway{session: session, region: fmt.Sprint("region-", i), link: loadLink{delay: delay, rate: rate}})
 	}
 	var slots []config.Slot
 	for _, region := range regions {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/schema"
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/serving/forward"
@@ -14,6 +15,11 @@ import (
 
 // K1034. The lag lasts long enough for a resend of the write.
 func TestLaggingNodeKeepsTheValuesThatItMustValidateAgain(t *testing.T) {
+	t.Run("the schema remains", func(t *testing.T) { checkRevalidatedValues(t, false) })
+	t.Run("the schema is deleted before the resend (K1081)", func(t *testing.T) { checkRevalidatedValues(t, true) })
+}
+
+func checkRevalidatedValues(t *testing.T, deletesSchema bool) {
 	c := startLoadCluster(t, gigabitRate)
 	current, lagging := c.gateways[1], c.gateways[3]
 	c.startOpenClient(current, "current", recordSize, 2e6)
@@ -37,7 +43,11 @@ func TestLaggingNodeKeepsTheValuesThatItMustValidateAgain(t *testing.T) {
 			OnValuesReleased: func(*txn.Transaction) { releasedKeys = append(releasedKeys, key) },
 		})
 	}
-	c.runFor(4 * time.Second)
+	c.runFor(time.Second)
+	if deletesSchema {
+		submitRequest(current, "schema", forward.Request{StateUpdate: peerpb.NewStateUpdate(clusterstate.Change{Table: clusterstate.Schemas, Key: "validated"})})
+	}
+	c.runFor(3 * time.Second)
 	require.Equal(t, map[string]error{"schema": nil, "validated": forward.ErrSchemaChanged, "other": nil}, errorsByName)
 	require.Equal(t, []string{"other"}, releasedKeys)
 }

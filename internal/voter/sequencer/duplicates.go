@@ -25,13 +25,28 @@ type duplicateFilter struct {
 type sessionWindow struct {
 	// Sequence numbers below firstSequence are dropped. It is a multiple of 64.
 	firstSequence uint64
-	// ordered has one bit for each sequence number from firstSequence on.
-	ordered []uint64
+	// ordered has one bit for each sequence number from firstSequence on. In outdated it is set for OutcomeSchemaChanged.
+	ordered, outdated bitmap
 	// lastIndex is at least the index of every batch that holds a write of the session.
 	lastIndex uint64
 	// The forwarder no longer waits for any write below lowestPendingSequence.
 	lowestPendingSequence uint64
 }
+
+type bitmap []uint64
+
+func (b bitmap) hasBit(offset uint64) bool {
+	return offset/64 < uint64(len(b)) && b[offset/64]&(1<<(offset%64)) != 0
+}
+
+func (b *bitmap) setBit(offset uint64) {
+	if missingCount := int(offset/64) + 1 - len(*b); missingCount > 0 {
+		*b = append(*b, make([]uint64, missingCount)...)
+	}
+	(*b)[offset/64] |= 1 << (offset % 64)
+}
+
+func (b bitmap) dropWords(count uint64) bitmap { return b[min(count, uint64(len(b))):] }
 
 // isCurrent reports whether the filter can tell duplicates in request, when the open batch has openIndex.
 func isCurrent(request *peerpb.ForwardRequest, openIndex uint64) bool {
@@ -51,19 +66,16 @@ func (f *duplicateFilter) markOrdered(request *peerpb.ForwardRequest, sequence, 
 	window.lastIndex = openIndex
 	window.lowestPendingSequence = max(window.lowestPendingSequence, request.LowestPendingSequence)
 	if first := request.LowestPendingSequence &^ 63; first > window.firstSequence {
-		window.ordered = window.ordered[min((first-window.firstSequence)/64, uint64(len(window.ordered))):]
+		wordCount := (first - window.firstSequence) / 64
+		window.ordered, window.outdated = window.ordered.dropWords(wordCount), window.outdated.dropWords(wordCount)
 		window.firstSequence = first
 	}
 	offset := sequence - window.firstSequence // Wraps around for a sequence number below the window.
 	if offset >= maxSequenceSpan {
 		return false
 	}
-	word, bit := int(offset/64), uint64(1)<<(offset%64)
-	if word >= len(window.ordered) {
-		window.ordered = append(window.ordered, make([]uint64, word+1-len(window.ordered))...)
-	}
-	isNew := window.ordered[word]&bit == 0
-	window.ordered[word] |= bit
+	isNew := !window.ordered.hasBit(offset)
+	window.ordered.setBit(offset)
 	return isNew
 }
 
@@ -82,8 +94,7 @@ func (s *Sequencer) GetDuplicateSize(request *peerpb.ForwardRequest) (size int) 
 }
 
 func (window *sessionWindow) isOrdered(sequence uint64) bool {
-	offset := sequence - window.firstSequence // Wraps around for a sequence number below the window.
-	return offset/64 < uint64(len(window.ordered)) && window.ordered[offset/64]&(1<<(offset%64)) != 0
+	return window.ordered.hasBit(sequence - window.firstSequence) // Wraps around for a sequence number below the window.
 }
 
 // unmarkOrdered undoes the last call of markOrdered, which returned true.

@@ -51,6 +51,8 @@ func (s *Sequencer) orderWrite(incoming *incomingWrite, scans *scanSet, areScans
 		} else if errors.Is(err, errSchemaChanged) {
 			// The node sends the write again, so this attempt must not decide its request ID.
 			entry = batch.Entry{Origin: entry.Origin, RequestResult: batch.RequestResult{Outcome: batch.OutcomeSchemaChanged, Cursor: entry.Cursor}}
+			window := s.duplicates.sessions[incoming.session]
+			window.outdated.setBit(write.Sequence - window.firstSequence)
 		}
 		if err == nil {
 			changes, lockChanges, entry.Numbers = s.executor.changes, s.executor.lockChanges, s.executor.numbers

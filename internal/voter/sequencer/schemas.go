@@ -58,16 +58,11 @@ func (e *executor) checkSchemas(write *peerpb.ForwardedWrite) error {
 	return nil
 }
 
-// MayNeedRevalidation reports whether checkSchemas would return errSchemaChanged for a put in any branch of write.
-// It depends on no record of write's outcome, so it also holds for a resent copy.
-func (s *Sequencer) MayNeedRevalidation(write *peerpb.ForwardedWrite) bool {
-	schemas := s.executor.schemas.GetSet(s.builder.GetCluster().State)
-	if schemas.IsEmpty() || write.SchemaVersion == schemas.GetVersion() || write.GetTransaction() == nil || validateWrite(write) != nil {
-		return false
-	}
-	return len(write.RejectedPuts) > 0 || slices.ContainsFunc(txn.ListOperations(write.GetTransaction()), func(operation *txn.Operation) bool {
-		return operation.Kind == txn.Kind_KIND_PUT && schemas.HasNewerSchema(operation.Key, write.SchemaVersion)
-	})
+// NeedsRevalidation reports whether the write with sequence in session was ordered with OutcomeSchemaChanged.
+// A resent copy gets the answer of the first, whatever the schemas are by then (K1081).
+func (s *Sequencer) NeedsRevalidation(session, sequence uint64) bool {
+	window := s.duplicates.sessions[session]
+	return window != nil && window.outdated.hasBit(sequence-window.firstSequence)
 }
 
 func findRejectedPuts(write *peerpb.ForwardedWrite) map[*txn.Operation]*peerpb.RejectedPut {
