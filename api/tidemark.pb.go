@@ -5103,9 +5103,11 @@ type SubscribeStart struct {
 	ClusterId string          `protobuf:"bytes,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	LineageId string          `protobuf:"bytes,6,opt,name=lineage_id,json=lineageId,proto3" json:"lineage_id,omitempty"`
 	// Set if the mirror has the records of exactly these prefixes at position. The snapshot may then omit values.
-	HasRecords    bool `protobuf:"varint,7,opt,name=has_records,json=hasRecords,proto3" json:"has_records,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasRecords bool `protobuf:"varint,7,opt,name=has_records,json=hasRecords,proto3" json:"has_records,omitempty"`
+	// The node may set SnapshotStart.is_incremental.
+	AcceptIncremental bool `protobuf:"varint,8,opt,name=accept_incremental,json=acceptIncremental,proto3" json:"accept_incremental,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SubscribeStart) Reset() {
@@ -5183,6 +5185,13 @@ func (x *SubscribeStart) GetLineageId() string {
 func (x *SubscribeStart) GetHasRecords() bool {
 	if x != nil {
 		return x.HasRecords
+	}
+	return false
+}
+
+func (x *SubscribeStart) GetAcceptIncremental() bool {
+	if x != nil {
+		return x.AcceptIncremental
 	}
 	return false
 }
@@ -5303,7 +5312,7 @@ func (x *MirrorDigest) GetChecksum() uint32 {
 type SubscribeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Begins a snapshot. The mirror discards what it has staged. The records from here through
-	// the next commit are all records of its prefixes, in key order, and replace those that it has.
+	// the next commit are all records of its prefixes, in key order, and replace those that it has, unless it is incremental.
 	Snapshot *SnapshotStart `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// Outside a snapshot, the changes of the mirror's keys in cursor order. Those with one version are one transaction.
 	Records []*MirrorRecord `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
@@ -5478,7 +5487,10 @@ type SnapshotStart struct {
 	ClusterId string `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	LineageId string `protobuf:"bytes,2,opt,name=lineage_id,json=lineageId,proto3" json:"lineage_id,omitempty"`
 	// The name of the node, for logs.
-	NodeName      string `protobuf:"bytes,3,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	NodeName string `protobuf:"bytes,3,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	// The snapshot omits the unchanged records. The mirror stages it on top of those that it had at SubscribeStart.position,
+	// or at this stream's latest commit. Deletes come first, and may name keys that the mirror lacks. The digest covers all records.
+	IsIncremental bool `protobuf:"varint,4,opt,name=is_incremental,json=isIncremental,proto3" json:"is_incremental,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5534,6 +5546,13 @@ func (x *SnapshotStart) GetNodeName() string {
 	return ""
 }
 
+func (x *SnapshotStart) GetIsIncremental() bool {
+	if x != nil {
+		return x.IsIncremental
+	}
+	return false
+}
+
 // MirrorRecord is a record of a snapshot, or a change. At most one of value, deleted, unchanged and delta is set.
 type MirrorRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5541,7 +5560,7 @@ type MirrorRecord struct {
 	Value []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	// The cursor of the change, also for a delete.
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	// Only outside a snapshot.
+	// Only outside a snapshot, or in an incremental one.
 	Deleted bool `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// Only in a snapshot: only key and version are set, because the mirror has this version of the key. It had that at
 	// SubscribeStart.position, or at this stream's latest commit. If it has not, it starts a new stream without has_records.
@@ -6280,7 +6299,7 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x10other_process_id\x18\x04 \x01(\x06R\x0eotherProcessId\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12%\n" +
 	"\x0econsumer_count\x18\x06 \x01(\rR\rconsumerCount\x12!\n" +
-	"\fis_contested\x18\a \x01(\bR\visContested\"\x8a\x02\n" +
+	"\fis_contested\x18\a \x01(\bR\visContested\"\xb9\x02\n" +
 	"\x0eSubscribeStart\x12\x1a\n" +
 	"\bprefixes\x18\x01 \x03(\fR\bprefixes\x12\x1f\n" +
 	"\vallow_stale\x18\x02 \x01(\bR\n" +
@@ -6292,7 +6311,8 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\n" +
 	"lineage_id\x18\x06 \x01(\tR\tlineageId\x12\x1f\n" +
 	"\vhas_records\x18\a \x01(\bR\n" +
-	"hasRecords\">\n" +
+	"hasRecords\x12-\n" +
+	"\x12accept_incremental\x18\b \x01(\bR\x11acceptIncremental\">\n" +
 	"\x0eMirrorPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"M\n" +
@@ -6316,13 +6336,14 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\fdenial_index\x18\f \x01(\x04R\vdenialIndex\x12;\n" +
 	"\fagent_status\x18\r \x01(\v2\x18.tidemark.v1.AgentStatusR\vagentStatus\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x0e \x01(\tR\tclusterId\"j\n" +
+	"cluster_id\x18\x0e \x01(\tR\tclusterId\"\x91\x01\n" +
 	"\rSnapshotStart\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1d\n" +
 	"\n" +
 	"lineage_id\x18\x02 \x01(\tR\tlineageId\x12\x1b\n" +
-	"\tnode_name\x18\x03 \x01(\tR\bnodeName\"\xff\x02\n" +
+	"\tnode_name\x18\x03 \x01(\tR\bnodeName\x12%\n" +
+	"\x0eis_incremental\x18\x04 \x01(\bR\risIncremental\"\xff\x02\n" +
 	"\fMirrorRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +

@@ -4266,6 +4266,16 @@ func (m *SubscribeStart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptIncremental {
+		i--
+		if m.AcceptIncremental {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.HasRecords {
 		i--
 		if m.HasRecords {
@@ -4605,6 +4615,16 @@ func (m *SnapshotStart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsIncremental {
+		i--
+		if m.IsIncremental {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.NodeName) > 0 {
 		i -= len(m.NodeName)
@@ -6614,6 +6634,9 @@ func (m *SubscribeStart) SizeVT() (n int) {
 	if m.HasRecords {
 		n += 2
 	}
+	if m.AcceptIncremental {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6735,6 +6758,9 @@ func (m *SnapshotStart) SizeVT() (n int) {
 	l = len(m.NodeName)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsIncremental {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18007,6 +18033,26 @@ func (m *SubscribeStart) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasRecords = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptIncremental", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptIncremental = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18823,6 +18869,26 @@ func (m *SnapshotStart) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NodeName = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIncremental", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIncremental = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

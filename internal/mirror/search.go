@@ -34,7 +34,7 @@ func (m *Machine) openStream(target address, now time.Duration) {
 		id: m.lastStreamID, address: target, responseTime: now, liveUntil: never, leaseEnd: never, healthyTime: never,
 		searchJitter: drawDuration(m.options.Random, maxSearchJitter), timeoutFactor: 1 << min(m.timeoutCount, maxTimeoutDoublingCount),
 	}
-	start := &api.SubscribeStart{AllowStale: m.options.AllowStale, AcceptDeltas: true, ClusterId: m.state.ClusterID, LineageId: m.lineageID, HasRecords: m.hasRecords}
+	start := &api.SubscribeStart{AllowStale: m.options.AllowStale, AcceptDeltas: true, AcceptIncremental: true, ClusterId: m.state.ClusterID, LineageId: m.lineageID, HasRecords: m.hasRecords}
 	for _, prefix := range m.state.prefixes.sorted {
 		start.Prefixes = append(start.Prefixes, []byte(prefix))
 	}

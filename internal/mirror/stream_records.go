@@ -19,12 +19,17 @@ type streamRecords struct {
 	// staged is nil if the stream has sent nothing since its latest commit.
 	staged       *recordset.Builder
 	isInSnapshot bool
+	// isIncremental is that of the latest api.SnapshotStart.
+	isIncremental bool
 }
 
 // stageResponse applies the fields of response that precede its commit, and checks the digest.
 func (r *streamRecords) stageResponse(response *api.SubscribeResponse, prefixes *prefixSet, maxMemory int64) error {
 	if response.Snapshot != nil {
-		r.staged, r.isInSnapshot = recordset.NewBuilder(recordset.Set{}), true
+		r.staged, r.isInSnapshot, r.isIncremental = recordset.NewBuilder(recordset.Set{}), true, response.Snapshot.IsIncremental
+		if r.isIncremental {
+			r.staged = recordset.NewBuilder(r.committed)
+		}
 	}
 	if r.staged == nil && len(response.Records) == 0 {
 		return nil
@@ -38,7 +43,7 @@ func (r *streamRecords) stageResponse(response *api.SubscribeResponse, prefixes 
 		}
 	}
 	minSize := r.staged.Size
-	if !r.isInSnapshot && response.Commit == nil { // The rest of the transaction may delete every committed record.
+	if (!r.isInSnapshot || r.isIncremental) && response.Commit == nil { // The rest of the transaction may delete every committed record.
 		minSize -= r.committed.Size
 	}
 	if minSize > maxMemory {

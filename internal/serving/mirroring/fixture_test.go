@@ -130,20 +130,20 @@ func (n *testNode) changePolicy() {
 // testMirror follows the rules of api.SubscribeResponse, and compares each commit with the model.
 type testMirror struct {
 	*Subscription
-	node              *testNode
-	start             *api.SubscribeStart
-	client            admission.Client
-	denial, err       error
-	isNotified        bool
-	hasBeenReleased   bool
-	records, staged   map[string]*api.MirrorRecord
-	isInSnapshot      bool
-	stagedCursor      uint64
-	applied           *api.MirrorPosition
-	leaseDeadline     time.Duration
-	latest            *api.SubscribeResponse
-	valueSize         int
-	receivedSnapshots int
+	node                   *testNode
+	start                  *api.SubscribeStart
+	client                 admission.Client
+	denial, err            error
+	isNotified             bool
+	hasBeenReleased        bool
+	records, staged        map[string]*api.MirrorRecord
+	isInSnapshot           bool
+	stagedCursor           uint64
+	applied                *api.MirrorPosition
+	leaseDeadline          time.Duration
+	latest                 *api.SubscribeResponse
+	valueSize, recordCount int
+	receivedSnapshots      int
 }
 
 func newStart(prefixes ...string) *api.SubscribeStart {
@@ -229,6 +229,9 @@ func (m *testMirror) applyResponse(response *api.SubscribeResponse) {
 	require.True(t, len(response.Records) == 1 || response.SizeVT() < maxResponseSize+1024)
 	if response.Snapshot != nil {
 		m.staged, m.isInSnapshot = map[string]*api.MirrorRecord{}, true
+		if response.Snapshot.IsIncremental {
+			m.staged = maps.Clone(m.records)
+		}
 		m.start.ClusterId = response.Snapshot.ClusterId
 		m.receivedSnapshots++
 	} else if m.staged == nil && (response.Commit != nil || len(response.Records) > 0) {
@@ -262,6 +265,7 @@ func (m *testMirror) applyResponse(response *api.SubscribeResponse) {
 
 func (m *testMirror) stageRecord(record *api.MirrorRecord) {
 	t, key := m.node.t, string(record.Key)
+	m.recordCount++
 	m.valueSize += len(record.Value) + len(record.Delta)
 	if !m.isInSnapshot {
 		require.GreaterOrEqual(t, record.Version, m.stagedCursor)

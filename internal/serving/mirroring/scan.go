@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"slices"
+	"sort"
+	"strings"
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/model/kv"
@@ -47,6 +49,12 @@ type prefixScan struct {
 }
 
 func (p *prefixScan) isDone() bool { return len(p.interests) == 0 }
+
+// coversKey reports whether key has one of the prefixes that remain.
+func (p *prefixScan) coversKey(key []byte) bool {
+	end := sort.Search(len(p.interests), func(i int) bool { return p.interests[i].topic.prefix > string(key) })
+	return end > 0 && strings.HasPrefix(string(key), p.interests[end-1].topic.prefix)
+}
 
 // visitRecords continues until visit returns false, which leaves that record for the next call, or until maxScanCost.
 func (p *prefixScan) visitRecords(saved *store.Reader, visit func(record kv.Record, valueSize int) bool) (cost int, err error) {

@@ -20,6 +20,8 @@ const (
 	snapshotSlotTimeout = 250 * time.Millisecond
 	// emptyMirrorCost is the number of turns that each client's resuming mirrors get before one of a mirror without records.
 	emptyMirrorCost = 16
+	// maxSearchedChangeCount bounds the changes in which an incremental snapshot looks for deletes. It is 3 s of the peak load.
+	maxSearchedChangeCount = 64 << 10
 )
 
 // MissingValuesError lists the values that a snapshot needs next, and that the node must fetch from a peer.
@@ -38,6 +40,8 @@ type snapshot struct {
 	slotEndTime time.Duration
 	scan        prefixScan
 	hasBegun    bool
+	// isIncremental omits the unchanged records. The first part decides it.
+	isIncremental bool
 }
 
 // snapshotQueue orders the mirrors that need a snapshot. Clients take turns. Mirrors that
@@ -109,7 +113,7 @@ func (s *Subscription) continueSnapshot(reading *snapshot) (*Response, error) {
 	message, end := &response.Message, reading.step
 	if !reading.hasBegun {
 		clusterID := end.head.ClusterID.String()
-		message.Snapshot = &api.SnapshotStart{ClusterId: clusterID, LineageId: lineage.GetID(clusterID, end.head.State), NodeName: s.hub.options.NodeName}
+		message.Snapshot = &api.SnapshotStart{ClusterId: clusterID, LineageId: lineage.GetID(clusterID, end.head.State), NodeName: s.hub.options.NodeName, IsIncremental: reading.isIncremental}
 		reading.hasBegun = true
 	}
 	s.addNotices(message)
@@ -136,8 +140,16 @@ func (p *snapshot) readPart(saved *store.Reader) (*Response, error) {
 	defer valueBuffers.Put(dataBuffer)
 	data := (*dataBuffer)[:0]
 	saved.RetainCursor(scan.cursor)
+	deleteCost := 0
+	if !p.hasBegun {
+		data, deleteCost, p.isIncremental = p.appendDeletes(data, saved)
+		size = len(data)
+	}
 	cost, err := scan.visitRecords(saved, func(record kv.Record, valueSize int) bool {
 		isUnchanged := record.Version <= p.baseCursor
+		if isUnchanged && p.isIncremental {
+			return true
+		}
 		if isUnchanged {
 			valueSize = 0
 		}
@@ -169,5 +181,29 @@ func (p *snapshot) readPart(saved *store.Reader) (*Response, error) {
 		return nil, &MissingValuesError{missing}
 	}
 	p.scan, *dataBuffer = scan, data
-	return &Response{Records: []*admission.SharedBuffer{{Data: slices.Clone(data)}}, BulkCost: cost + size}, nil
+	return &Response{Records: []*admission.SharedBuffer{{Data: slices.Clone(data)}}, BulkCost: deleteCost + cost + size}, nil
+}
+
+// appendDeletes appends the deletes of the mirror's keys since baseCursor to data, which must be empty, if the snapshot can be incremental.
+// The move of a large mirror then costs a scan of the index, and no message for each key (K976).
+// The deletes must fit into one response, and finding them must cost less than a list of the keys.
+func (p *snapshot) appendDeletes(data []byte, saved *store.Reader) (_ []byte, cost int, isIncremental bool) {
+	if !p.subscription.acceptsIncremental || p.baseCursor == 0 {
+		return data, 0, false
+	}
+	var recordCount int64
+	for i := range p.scan.interests {
+		count, _ := saved.Count(kv.NewPrefixRange([]byte(p.scan.interests[i].topic.prefix)), store.HeadCursor) // It only bounds the search.
+		recordCount += count
+	}
+	readCount, isComplete := saved.VisitDeletes(p.baseCursor, p.scan.cursor, min(recordCount, maxSearchedChangeCount), func(key []byte, cursor uint64) bool {
+		if p.scan.coversKey(key) {
+			data = appendRecord(data, &api.MirrorRecord{Key: key, Version: cursor, Deleted: true})
+		}
+		return len(data) <= maxResponseSize
+	})
+	if !isComplete {
+		data = data[:0]
+	}
+	return data, len(p.scan.interests)*prefixCost + int(readCount)*recordCost, isComplete
 }

@@ -37,9 +37,9 @@ type Caller struct {
 
 // Subscription is one Subscribe stream, and its lease. One goroutine may call Receive while another calls TakeResponse.
 type Subscription struct {
-	hub                       *Hub
-	caller                    Caller
-	takesLease, acceptsDeltas bool
+	hub                                           *Hub
+	caller                                        Caller
+	takesLease, acceptsDeltas, acceptsIncremental bool
 	// interests is in the order of the prefixes, none of which covers another. The hub's mutex guards their state, and all later fields.
 	interests []interest
 
@@ -94,7 +94,7 @@ func (h *Hub) Open(request *api.SubscribeRequest, caller Caller) (*Subscription,
 		return nil, serving.Refusal
 	}
 	s := &Subscription{
-		hub: h, caller: caller, takesLease: !request.Start.AllowStale, acceptsDeltas: request.Start.AcceptDeltas,
+		hub: h, caller: caller, takesLease: !request.Start.AllowStale, acceptsDeltas: request.Start.AcceptDeltas, acceptsIncremental: request.Start.AcceptIncremental,
 		interests: make([]interest, len(prefixes)), needsSnapshot: true, staleCount: serving.Liveness.StaleCount,
 	}
 	if err := s.setStart(request.Start, h.options.Store.GetHead()); err != nil {

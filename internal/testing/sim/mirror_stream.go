@@ -195,7 +195,7 @@ func (t *mirrorStream) sendResponses() {
 func (t *mirrorStream) sendResponse(response *api.SubscribeResponse) {
 	m := t.mirror
 	t.staleReason = response.StaleReason
-	if slices.ContainsFunc(response.Records, (*api.MirrorRecord).GetUnchanged) {
+	if response.Snapshot.GetIsIncremental() || slices.ContainsFunc(response.Records, (*api.MirrorRecord).GetUnchanged) {
 		m.sim.result.Mirrors.CatchUpCount++
 	}
 	t.sendToMirror(func(now time.Duration) {
