@@ -47,7 +47,7 @@ A log for each prefix would save those 16 bytes, but needs a position for each m
 
 A mirror never replays history. Replaying 5 s at the peak reads 100,000 changes for each of thousands of mirrors that have lost one replica.
 Instead every stream begins with a snapshot. Versions are cursors, so the node knows which values the mirror has, and omits them without a round trip.
-The price is a list of all keys at each reconnect, and that the mirror sees the missed transactions as one.
+The price is a list of all keys at each reconnect, and that the mirror sees the missed transactions as one. [K976](bugs/K976-graceful-stop-outruns-mirrors.md) later removed the list where the deletes are few.
 
 The digest covers keys and versions, so checking it reads no value. CRC-32 is in every language's standard library. The node computes its side by a scan,
 since a digest that followed the same changes would share their mistakes.

@@ -3,8 +3,16 @@
 **Found by** a tester of their fixes, on 8b33a110. Both are regressions of the receipts that fixed K869, and bde1430 has neither.
 
 **K1080.** A client offered more than a replica's link carried, while 300 edits/s of 50 KB documents entered elsewhere. After 25 s no write through that replica was confirmed: 6,000 were unknown, at a lag of 22 to 29 s. bde1430 had none, at 5 s.
-`recordAppliedSize` credits a value's whole size, so a delta of 100 bytes on the link earns 50 KB of receipt window. The window should count the bytes that the feed carried.
+`recordAppliedSize` credits a value's whole size, so a delta of 100 bytes on the link earns 50 KB of receipt window.
 
 **K1081.** A schema was set, and deleted a second later, beside a replica that was 5 s behind. It refused 65 valid writes. By the code, the writer judges a resent write by the current schemas, which are empty again, and sends the receipt that lets the node drop the values.
 
-**Status.** Open, with no fix and no test yet. The receipts stay, because K869 refused the writes of every lagging node.
+**Fix of K1080.** Both sides of the window count bytes on the link. A batch earns its packed size if it has deltas, and otherwise its stored size. A write takes its size with encoded values.
+Changing only the first would have throttled a lagging node's own edits, which would have cost 50 KB and earned 100 bytes.
+The exact size in transit was rejected: a batch is compressed across its entries, and one write's share of that is unknown.
+
+**Fix of K1081.** The writer keeps one bit for each write that it has answered with "the schemas changed", beside the bit that detects a duplicate. That replaces the second evaluation of the schemas.
+
+**Cost.** One more size computation for each forwarded write. The simulator's links charge uncompressed sizes, so it now tells its sessions that measure.
+
+**Tests.** `forward.TestReceiptWindowCountsEditsAtTheirSizeOnTheLink` and `sim.TestLaggingNodeKeepsTheValuesThatItMustValidateAgain`.

@@ -6,6 +6,12 @@
 
 **Cause.** `MoveMirrors` waits for 2 s. A mirror's next stream lists every key, and all those snapshots run at once, so all finish late.
 
-**Status.** Open, and no fix has been built. A longer wait would also delay every stop beside a mirror that has no other node. Resuming from the retained batches would remove the snapshots.
+**Fix.** A snapshot for a mirror that has records is now incremental: it has the deletes since the mirror's position, and the changed records. The node still scans its index, so the digest checks the whole result as before.
+The journal's running count of deletes leads to the few batches that it must read.
 
-**Test.** `service.TestStoppingNodeWaitsForAMirrorThatIsStillMoving` is expected to fail.
+A longer wait was rejected. It would delay every stop beside a mirror that has no other node, and twice the mirrors would outlast it again.
+
+**Cost.** Two additive fields. The node lists every key as before for a mirror of 0.4.0, for a trimmed position, for over 64 KiB of deleted keys, and where the batches with deletes have more changes than the mirror has records, or over 65,536.
+The wait is still 2 s, and each mirror still costs a scan, so enough large mirrors can outlast it.
+
+**Test.** `mirroring.TestMirrorThatMovesReceivesOnlyWhatChanged`. It replaces a test that expected the longer wait.
