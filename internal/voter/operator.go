@@ -3,17 +3,21 @@ package voter
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/voter/consensus"
 )
 
 const (
 	// shutdownHandoverTimeout bounds a graceful shutdown, since the other voters may be stopping too.
 	shutdownHandoverTimeout = 2 * time.Second
-	handoverPollInterval    = 10 * time.Millisecond
+	// shutdownAdmissionTimeout covers the admission of a voter in any region that has just rebooted.
+	shutdownAdmissionTimeout = 3 * time.Second
+	handoverPollInterval     = 10 * time.Millisecond
 )
 
 // ErrMembershipChanged reports that the expected version of a request is not the result of GetMembershipVersion.
@@ -21,6 +25,7 @@ var ErrMembershipChanged = errors.New("the epoch or the voters have changed sinc
 
 // Leave prepares a graceful shutdown. A writer hands over, so that no write is refused. Call it before Run's context ends.
 func (v *Voter) Leave(ctx context.Context) {
+	v.waitForAdmissions(ctx)
 	ctx, cancel := context.WithTimeout(ctx, shutdownHandoverTimeout)
 	defer cancel()
 	for isPending := true; isPending && clock.Sleep(ctx, handoverPollInterval); {
@@ -30,6 +35,31 @@ func (v *Voter) Leave(ctx context.Context) {
 			isPending = core.IsHandoverPending()
 		})
 	}
+}
+
+// waitForAdmissions precedes Core.Stop, after which this voter helps to admit no other.
+func (v *Voter) waitForAdmissions(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, shutdownAdmissionTimeout)
+	defer cancel()
+	for isNeededForAdmission(v.GetStatus()) {
+		if !clock.Sleep(ctx, handoverPollInterval) {
+			return
+		}
+	}
+}
+
+// isNeededForAdmission reports whether the other voters have a quorum only once those that have restarted are admitted.
+func isNeededForAdmission(status consensus.Status) bool {
+	listOthers := func(states ...consensus.VoterState) (names []string) {
+		for _, voter := range status.Voters {
+			if voter.Name != status.Name && slices.Contains(states, voter.State) {
+				names = append(names, voter.Name)
+			}
+		}
+		return names
+	}
+	admittedNames, restartedNames := listOthers(consensus.StateAdmitted), listOthers(consensus.StateJoining, consensus.StateCatchingUp)
+	return status.Admitted && !status.IsQuorum(admittedNames) && status.IsQuorum(slices.Concat(admittedNames, restartedNames))
 }
 
 // HandOver calls consensus.StateMachine.HandOver if expected is nil or the current version.
