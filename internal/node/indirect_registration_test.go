@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/node"
 	"github.com/dosmark/tidemark/internal/serving/auth"
@@ -58,7 +59,7 @@ func TestVoterForwardsOnlyTheCallersOwnRegistration(t *testing.T) {
 		_, err := fleet.ForwardRegistration(testnode.NewContext(t), &peerpb.ForwardRegistrationRequest{Update: peerpb.NewStateUpdate(row), ClusterId: clusterID})
 		return status.Code(err)
 	}
-	registration := clusterstate.Change{Table: clusterstate.Roster, Key: "location", Value: (&peerpb.RosterEntry{MemberId: 1, Owner: "replica own"}).Encode()}
+	registration := clusterstate.Change{Table: clusterstate.Roster, Key: "location", Value: (&peerpb.RosterEntry{MemberId: 1, Owner: "replica own", MaxFormatVersion: batch.LatestFormatVersion}).Encode()}
 	require.Equal(t, codes.PermissionDenied, forwardRow("other", clusterID, registration))
 	require.Equal(t, codes.FailedPrecondition, forwardRow("own", slices.Repeat([]byte{1}, len(clusterID)), registration))
 	require.Equal(t, codes.InvalidArgument, forwardRow("own", clusterID, clusterstate.Change{Table: clusterstate.Revocations, Key: "key"}))

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
@@ -55,7 +56,7 @@ func TestVoterDeregistersOnlyTheCallersOwnProcess(t *testing.T) {
 	connectAs := func(role auth.Role, name string) peerpb.FleetClient {
 		return peerpb.NewFleetClient(c.connectWith(c.issueFiles(role, name), c.voters[1].Listen))
 	}
-	own, entry := connectAs(auth.RoleReplica, "own"), &peerpb.RosterEntry{MemberId: 1, Owner: "replica own"}
+	own, entry := connectAs(auth.RoleReplica, "own"), &peerpb.RosterEntry{MemberId: 1, Owner: "replica own", MaxFormatVersion: batch.LatestFormatVersion}
 	registration := peerpb.NewStateUpdate(clusterstate.Change{Table: clusterstate.Roster, Key: "location", Value: entry.Encode()})
 	testnode.WaitUntil(t, "the registration is saved", func() bool {
 		_, err := own.ForwardRegistration(testnode.NewContext(t), &peerpb.ForwardRegistrationRequest{Update: registration, ClusterId: clusterID})

@@ -57,6 +57,6 @@ func (c Cluster) GetFeatures() Features {
 		HasAgents:           isVersion4,
 		HasSchemas:          isVersion4,
 
-		HasMemberFormatVersions: c.FormatVersion > FormatVersion4,
+		HasMemberFormatVersions: c.FormatVersion >= FormatVersion5,
 	}
 }

@@ -137,7 +137,7 @@ func TestRepeatAfterADeniedCloseRequestIsNotAReusedID(t *testing.T) {
 func TestReplicaChangesOnlyItsOwnRosterEntries(t *testing.T) {
 	other := identity.Client{Role: identity.RoleReplica, Name: "other", Certificate: "5"}
 	newRow := func(table clusterstate.Table, key string, memberID uint64, owner identity.Client) clusterstate.Change {
-		return clusterstate.Change{Table: table, Key: key, Value: (&peerpb.RosterEntry{MemberId: memberID, Owner: peerpb.FormatOwner(owner)}).Encode()}
+		return clusterstate.Change{Table: table, Key: key, Value: (&peerpb.RosterEntry{MemberId: memberID, Owner: peerpb.FormatOwner(owner), MaxFormatVersion: batch.LatestFormatVersion}).Encode()}
 	}
 	for _, test := range []struct {
 		node      identity.Client

@@ -49,6 +49,14 @@ func TestWriterLimitsTheRowsOfAgents(t *testing.T) {
 	require.Equal(t, batch.OutcomeApplied, writer.orderWrite(newAgentWrite(100)).Outcome)
 }
 
+func TestWriterRefusesTheRegistrationOfAnEarlierRelease(t *testing.T) {
+	writer := newUpgradedWriter(t)
+	for maxFormatVersion, expected := range map[uint32]batch.Outcome{0: batch.OutcomeForbidden, batch.LatestFormatVersion: batch.OutcomeApplied} {
+		row := clusterstate.Change{Table: clusterstate.Roster, Key: "a", Value: (&peerpb.RosterEntry{MemberId: 1, MaxFormatVersion: maxFormatVersion}).Encode()}
+		require.Equal(t, expected, writer.orderWrite(&peerpb.ForwardedWrite{Kind: &peerpb.ForwardedWrite_StateUpdate{StateUpdate: peerpb.NewStateUpdate(row)}}).Outcome)
+	}
+}
+
 func TestWriteWithoutAKindIsRefused(t *testing.T) {
 	entry := newUpgradedWriter(t).orderWrite(new(peerpb.ForwardedWrite))
 	require.Equal(t, batch.OutcomeInvalid, entry.Outcome)

@@ -11,13 +11,12 @@ import (
 )
 
 func TestProcessThatCannotReadTheFormatDoesNotRegister(t *testing.T) {
-	const laterVersion = batch.FormatVersion4 + 1
 	checkEntry := func(formatVersion uint32, entry *peerpb.RosterEntry) error {
 		return CheckFormatVersions(batch.Cluster{FormatVersion: formatVersion}, []clusterstate.Change{{Table: clusterstate.Roster, Key: "a", Value: entry.Encode()}})
 	}
-	require.ErrorContains(t, checkEntry(laterVersion, &peerpb.RosterEntry{MemberId: 3}), "cannot read format version 5")
-	require.NoError(t, checkEntry(laterVersion, &peerpb.RosterEntry{MemberId: 3, MaxFormatVersion: laterVersion}))
-	require.NoError(t, checkEntry(laterVersion, &peerpb.RosterEntry{MemberId: 2, EvictionId: 1}), "an eviction")
-	require.NoError(t, checkEntry(laterVersion, nil), "a removal")
+	require.ErrorContains(t, checkEntry(batch.FormatVersion5, &peerpb.RosterEntry{MemberId: 3}), "cannot read format version 5")
+	require.NoError(t, checkEntry(batch.FormatVersion5, &peerpb.RosterEntry{MemberId: 3, MaxFormatVersion: batch.FormatVersion5}))
+	require.NoError(t, checkEntry(batch.FormatVersion5, &peerpb.RosterEntry{MemberId: 2, EvictionId: 1}), "an eviction")
+	require.NoError(t, checkEntry(batch.FormatVersion5, nil), "a removal")
 	require.NoError(t, checkEntry(batch.FormatVersion4, &peerpb.RosterEntry{MemberId: 3}), "release 0.4.0 states no version")
 }
