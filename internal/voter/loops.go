@@ -129,7 +129,8 @@ func admitsOmittedSlot(previous *batch.Membership, applied []batch.Batch) bool {
 func (v *Voter) logEpochStarts(applied []batch.Batch) {
 	for _, b := range applied {
 		if membership := b.GetMembership(); membership != nil && membership.EpochCause != nil {
-			v.options.Logger.Info("writer changed", "writer", membership.GetWriter().Name, "epoch", b.GetEpoch(), "reason", membership.EpochCause.Reason)
+			v.options.Logger.Info("writer changed", "writer", membership.GetWriter().Name, "epoch", b.GetEpoch(),
+				"is_planned", membership.EpochCause.Planned, "reason", membership.EpochCause.Reason)
 		}
 	}
 }

@@ -624,3 +624,5 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1086, K1087](K1086-K1087-distant-agent-always-has-an-unknown-ttl.md): expiring keys stop a distant agent's validity and first files (open)
 - [K1054](K1054-heartbeat-timer-races-with-the-compressor.md): a call's heartbeat timer races with the choice of its compressor
 - [K1172](K1172-reserved-port-is-taken-for-udp.md): a test's reserved port is taken for UDP
+- [K1170](K1170-replicas-miss-the-notice-of-an-election.md): replicas miss the voters' stale notice in a slow election
+- [K1171](K1171-mirror-of-a-paused-node-has-no-margin.md): the mirror of a paused node has 50 ms to tell its subscribers

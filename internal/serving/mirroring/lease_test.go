@@ -52,6 +52,16 @@ func TestLeaseCountsFromTheHeartbeatLessTheAgeOfTheSafeTime(t *testing.T) {
 	require.EqualValues(t, 500, m.latest.Renewal.RenewAfterMs, "a lagging node must not multiply its own load")
 }
 
+// K1171: a paused node sends no notice, so the mirror's own timer must leave time for its subscribers.
+func TestRenewalOfACurrentNodeLeavesAMarginOnBothSides(t *testing.T) {
+	const noticeBound, longestRoundTrip, margin = 2 * time.Second, 200 * time.Millisecond, 400 * time.Millisecond
+	renewal := startTestNode(t).startMirror("").latest.Renewal
+	require.Zero(t, renewal.GetSafeTimeAgeMs())
+	liveDuration, renewalInterval := time.Duration(renewal.LiveMs)*time.Millisecond, time.Duration(renewal.RenewAfterMs)*time.Millisecond
+	require.LessOrEqual(t, liveDuration, noticeBound-margin)
+	require.GreaterOrEqual(t, liveDuration, renewalInterval+longestRoundTrip+margin)
+}
+
 func TestNoLeaseWithoutARowAmongTheLessors(t *testing.T) {
 	n := startTestNode(t)
 	n.mayGrant = false

@@ -12,6 +12,8 @@ import (
 const (
 	// maxLiveAge is the bound of I9, less an allowance for the rates of clocks.
 	maxLiveAge = 1950 * time.Millisecond
+	// maxLiveDuration leaves the mirror of a paused node 400 ms of that bound to tell its subscribers. At the longest round trip, a renewal may be as late.
+	maxLiveDuration = 1600 * time.Millisecond
 	// A mirror renews renewalAllowance before it would be stale. Only a staleness bound selects less than staleRenewalInterval.
 	minRenewalInterval = 100 * time.Millisecond
 	maxRenewalInterval = time.Second
@@ -47,7 +49,7 @@ func (s *Subscription) grantRenewal(end *step, now time.Duration) *api.Renewal {
 	}
 	age := (max(s.heartbeat.receiveTime-end.safeTime, 0) + time.Millisecond - 1).Truncate(time.Millisecond)
 	renewal.SafeTimeAgeMs = new(uint64(age.Milliseconds()))
-	renewal.LiveMs = countMilliseconds(maxLiveAge - age)
+	renewal.LiveMs = countMilliseconds(min(maxLiveAge-age, maxLiveDuration))
 	if end.serving.IsLive() {
 		renewal.RenewAfterMs = countMilliseconds(s.getRenewalInterval(end, age))
 	}

@@ -29,6 +29,8 @@ type freshness struct {
 	pending []freshnessProof
 	epoch   uint64
 	contact writerContact
+	// failoverEpoch is the epoch that replaces a lost writer, until the store has a batch of that or a later one. It is otherwise 0.
+	failoverEpoch uint64
 }
 
 // writerContact holds the latest echo and watermark of the writer of epoch, each with the timestamp of its first report.
@@ -93,6 +95,9 @@ func (f *freshness) getProvenTimestamp(incarnation batch.Incarnation) time.Durat
 // observeApplied also accepts a proof that is too old for isFresh. Without
 // it the TTL clock would get no sample while commits take longer than maxLag.
 func (f *freshness) observeApplied(applied batch.Position) {
+	if applied.Epoch >= f.failoverEpoch {
+		f.failoverEpoch = 0
+	}
 	for len(f.pending) > 0 && applied.Index >= f.pending[0].index && applied.Epoch == f.epoch {
 		f.provenTime = max(f.provenTime, f.pending[0].headTime)
 		f.provenEchoes, f.pending = f.pending[0].echoes, f.pending[1:]

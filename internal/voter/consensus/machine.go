@@ -287,6 +287,9 @@ func (m *StateMachine) observeEpoch(epoch uint64) {
 	if epoch <= m.state.Epoch {
 		return
 	}
+	if m.follower.hasLostWriter() {
+		m.freshness.failoverEpoch = epoch
+	}
 	m.follower.endEpoch()
 	m.state.Epoch, m.state.Vote = epoch, batch.Incarnation{}
 	m.preVote, m.candidate, m.writer = preVote{baseState: m.baseState}, nil, nil

@@ -84,6 +84,8 @@ func (m *StateMachine) GetStatus() Status {
 	return status
 }
 
+const electionReason = "no writer: an election is in progress"
+
 // GetStaleReason returns why this voter is stale or takes no part in writes, or "".
 func (m *StateMachine) GetStaleReason() string {
 	isFresh := m.freshness.isFresh(m.lastTick)
@@ -98,6 +100,8 @@ func (m *StateMachine) GetStaleReason() string {
 		return m.peers.explainMissingWriter()
 	case !isFresh:
 		return m.explainLag()
+	case m.freshness.failoverEpoch != 0: // The last proof outlasts the pre-vote, and would keep this voter and the replicas live without a writer.
+		return electionReason
 	default:
 		return ""
 	}
@@ -171,6 +175,6 @@ func (s *peerSet) explainMissingWriter() string {
 	case len(disconnectedNames) > 0:
 		return "no writer: this voter's reports do not reach " + strings.Join(disconnectedNames, ", ")
 	default:
-		return "no writer: an election is in progress"
+		return electionReason
 	}
 }

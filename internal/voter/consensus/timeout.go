@@ -41,6 +41,13 @@ func (f *follower) restartTimeout() {
 	f.electionTime = f.now + f.silence.extendTimeout(timeout, ElectionTimeout)
 }
 
+// hasLostWriter reports whether a new epoch is a failover. A candidate can be heard before this voter's own timeout, but a
+// planned handover follows no silence, even if its announcement arrives late.
+func (f *follower) hasLostWriter() bool {
+	isWriterSilent := f.self.report.Role == RoleFollower && f.now >= f.silence.messageTime+confirmedTimeout
+	return f.self.report.SeeksWriter || isWriterSilent && !f.writerReport.Handover.Planned
+}
+
 // joinNeighborTimeout gives up on a silent writer early if its neighbor has: the cause is then no path between regions.
 func (f *follower) joinNeighborTimeout() {
 	if f.now >= f.silence.messageTime+f.silence.extendTimeout(confirmedTimeout, ElectionTimeout) &&
