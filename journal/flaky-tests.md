@@ -30,7 +30,7 @@ to anyone. They now hold a bound socket that does not listen (`internal/dev/loop
 |---|---|---|---|
 | A handover was refused with "voter c is admitted" | 2 of 62 | Product. The successor had not yet acknowledged a batch of the new epoch | The error names that cause, and the caller retries |
 | A copy finished before the journal was trimmed | 1 of 7 | Product. Eight workers each stored a response and only then waited for the rate limit: 26 MB in 0.54 s at 5 MB/s. The first guess, that the voter had not yet applied the keys, was wrong | The wait comes before the values are stored |
-| Stale notices after 2.0 to 4.1 s, and once a timeout during a handover | 4 of 18 runs of the suite, all at load averages near 100 or more; two of them with `-race` | Probably CPU starvation, which is not proved. Injecting the fault alone took up to 1.4 s. With less load the notices take at most 1.2 s, and the same tests pass with `-race` on 18 idle cores | None; the bound stays. The tests now log how long a fault took to inject |
+| Stale notices after 2.0 to 4.1 s, and once a timeout during a handover | 4 of 18 runs of the suite, all at load averages near 100 or more; two of them with `-race` | Probably CPU starvation, which is not proved. Injecting the fault alone took up to 1.4 s. With less load the notices take at most 1.2 s, and the same tests pass with `-race` on 18 idle cores | The bound stays, and [K1170](bugs/K1170-replicas-miss-the-notice-of-an-election.md) later widened the margin. The tests log how long a fault took to inject |
 | A relay never subscribed twice after packet loss | 2 of about 7 | Test. Its packet drops followed each other so closely that they formed a partition | Connections recover between two drops; 115 of 115 runs pass |
 | An embedded replica that discarded its data could not lock its own directory again | Once | Product. `flock` belongs to the open file, which a child process shares between its fork and its exec, and other tests were starting processes. Any service that embeds a replica and runs commands could see it | The lock is released before the file is closed; the same for the resume file |
 | Probes of 1 s timed out in the replica's tests, under the race detector | 2 to 6 of 29 tests in each run, at a load average near 100 | Test set-up. 29 clusters ran at once in one process, at five times the CPU cost of a run without the detector | The race run starts four at a time, with every bound unchanged; 87 of 87 pass at a load average of 170 |
@@ -115,7 +115,14 @@ In 3 of the 22 forced stalls that b won, its epoch was unplanned and writes were
 ## A paused writer that caused no outage
 
 `TestPausedWriterGetsNothingAccepted` failed once on 27dc5a9, with two runs of `./test` on ten cores at a load average near 200. None of 20 watches got a stale notice, no write was refused for a failed writer, and writes continued in a new epoch.
-A failover notifies every watch, so the starved writer had probably begun a planned handover just before the pause. The nodes' logs were not kept, so that is an inference. Nothing was changed.
+A failover notifies every watch, so the starved writer had probably begun a planned handover just before the pause. The nodes' logs were not kept, so that is an inference.
+
+With four clusters and 12 busy loops on four cores, 2 of 12 runs failed alike. They refused no write for a changed writer, and their later notices named another voter as the writer.
+
+**Cause.** The test's. The voters name the old writer until the next epoch has a saved batch, so the pause hit a follower. That is no outage, and a notice would be false.
+
+**Fix.** The voters log whether an epoch was planned. If the one after the target's was, the test ends the fault and injects it again, and fails after five such attempts. So each test still checks one real failover,
+with the same bound, counted from the same instant. The tests that kill the writer, cut it off or fail its sync had the same fault. The steps after the fault now begin once the next epoch has a batch, and the outage is as long as before.
 
 ## A large put stalls a disk in memory
 
@@ -167,5 +174,5 @@ Behind that timeout, the test had a second failure: its request for the new meth
 ## Three failures on a machine with a load of 100
 
 - `client.TestReadConnectionIsProbedAfterAGoAway` failed 1 of 30 runs. The cause was in the fix of [K891](bugs/K891-clients-never-finish-their-handshakes.md).
-- `test.TestWriterFailoverMakesNoMirrorRefuseARead` saw three stale notices after 2.1 to 2.3 s, once. A mirror's own timer gives that notice, so starved cores are the likely cause. The test is unchanged.
-- `node.TestStatusWarnsWhileUDPIsBlocked` failed once, because another process had the UDP port of one voter. A test reserves only the TCP port. The test is unchanged.
+- `test.TestWriterFailoverMakesNoMirrorRefuseARead` saw three stale notices after 2.1 to 2.3 s, once. A mirror's own timer gives that notice, and left it 50 ms ([K1171](bugs/K1171-mirror-of-a-paused-node-has-no-margin.md)).
+- `node.TestStatusWarnsWhileUDPIsBlocked` failed once, because another process had the UDP port of one voter. That is fixed as [K1172](bugs/K1172-reserved-port-is-taken-for-udp.md).

@@ -19,10 +19,10 @@ const outageDuration = 3500 * time.Millisecond
 func TestKilledWriterLosesNoSavedWrite(t *testing.T) {
 	s := startScenario(t)
 	for range selectSize(1, 5) {
-		writer := s.injectAction(devcluster.ActionKill, devcluster.TargetWriter)
+		writer, _ := s.failWriterWithAction(devcluster.ActionKill, devcluster.ActionStart)
 		s.expectStaleNotice(s.listNodes())
 		s.waitForWrites()
-		s.restartNodes(writer...)
+		s.restartNodes(writer)
 	}
 	require.Positive(t, s.checkPromises().GetResult(checker.PromiseStaleNotices).CheckCount)
 }
@@ -32,11 +32,9 @@ func TestKilledWriterLosesNoSavedWrite(t *testing.T) {
 func TestPausedWriterGetsNothingAccepted(t *testing.T) {
 	s := startScenario(t)
 	for range selectSize(1, 3) {
-		writer := s.findWriter()
-		oldEpoch := s.getStatus(writer).Epoch
-		s.injectAction(devcluster.ActionPause, writer)
+		writer, oldEpoch := s.failWriterWithAction(devcluster.ActionPause, devcluster.ActionResume)
 		s.expectStaleNotice(s.listNodes(writer))
-		outageEnd := time.Now().Add(outageDuration)
+		outageEnd := s.injectionEnd.Add(outageDuration)
 		s.injectFault(devcluster.Fault{Action: devcluster.ActionSkewClock, Targets: []string{writer}, Skew: -5 * time.Second})
 		s.waitForWrites()
 		time.Sleep(time.Until(outageEnd))
@@ -51,9 +49,9 @@ func TestPartitionedWriterIsReplaced(t *testing.T) {
 	s := startScenario(t)
 	for _, action := range []devcluster.Action{devcluster.ActionIsolate, devcluster.ActionBlockOutbound} {
 		// The writer keeps a minority that spans two regions.
-		s.injectAction(action, devcluster.TargetWriter, "eu-west-voter-1")
+		s.failWriterWithAction(action, devcluster.ActionHeal, "eu-west-voter-1")
 		s.expectStaleNotice(s.listNodes())
-		outageEnd := time.Now().Add(outageDuration)
+		outageEnd := s.injectionEnd.Add(outageDuration)
 		s.waitForWrites()
 		time.Sleep(time.Until(outageEnd))
 		s.healFaults()

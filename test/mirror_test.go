@@ -27,7 +27,7 @@ func startMirrorScenario(t *testing.T) *scenario {
 // F1: no mirror shows the failed write, and each is told within 2 s.
 func TestWriterSyncFailsBesideMirrors(t *testing.T) {
 	s := startMirrorScenario(t)
-	s.failSync(s.findWriter())
+	s.failWriterSync()
 	s.run.ExpectStaleNotice(s.faultStart, s.run.ListMirrorNames())
 	s.waitForWrites()
 	// About half of the failed batches hold no first attempt. The next fault waits, so that its notices cannot count for the first one.
@@ -46,11 +46,11 @@ func TestWriterSyncFailsBesideMirrors(t *testing.T) {
 func TestWriterFailoverMakesNoMirrorRefuseARead(t *testing.T) {
 	s := startMirrorScenario(t)
 	for _, fault := range [][2]devcluster.Action{{devcluster.ActionKill, devcluster.ActionStart}, {devcluster.ActionPause, devcluster.ActionResume}} {
-		writer := s.injectAction(fault[0], devcluster.TargetWriter)
+		writer, _ := s.failWriterWithAction(fault[0], fault[1])
 		s.run.ExpectStaleNotice(s.faultStart, s.run.ListMirrorNames())
 		s.waitForWrites()
 		time.Sleep(time.Until(s.faultStart.Add(mirrorLeaseDuration))) // Every lease from before the fault ends while the old writer is away.
-		s.waitUntilServing(s.injectAction(fault[1], writer...)...)
+		s.waitUntilServing(s.injectAction(fault[1], writer)...)
 	}
 	report := s.checkPromises()
 	require.Zero(t, report.FailedReads[checker.RefusedMirrorRead])

@@ -30,8 +30,8 @@ type scenario struct {
 	workload   checker.Workload
 	run        *checker.Run
 	faultCount int
-	// faultStart is the instant just before the last injected fault could take effect.
-	faultStart time.Time
+	// faultStart is the instant just before the last injected fault could take effect, and injectionEnd the one at which it had.
+	faultStart, injectionEnd time.Time
 	// damaged names the nodes whose files the test has corrupted.
 	damaged []string
 	// removed names the voters that must exit, because they have lost their slots.
@@ -123,7 +123,7 @@ func (s *scenario) injectFault(fault devcluster.Fault) []string {
 	s.t.Helper()
 	nodes, start, err := s.cluster.InjectTimed(s.newContext(), fault)
 	require.NoError(s.t, err)
-	s.faultStart = start
+	s.faultStart, s.injectionEnd = start, time.Now()
 	s.logFault(fault, nodes)
 	return devcluster.GetNames(nodes)
 }
@@ -168,7 +168,7 @@ func (s *scenario) waitForWrites() {
 
 // expectStaleNotice requires that the watches on all nodes hear of the last injected fault.
 func (s *scenario) expectStaleNotice(names []string) {
-	s.t.Logf("The fault took %v to inject, which counts toward the bound on notices", time.Since(s.faultStart).Round(time.Millisecond))
+	s.t.Logf("The fault took %v to inject, which counts toward the bound on notices", s.injectionEnd.Sub(s.faultStart).Round(time.Millisecond))
 	s.run.ExpectStaleNotice(s.faultStart, s.getAddresses(names))
 }
 

@@ -30,7 +30,7 @@ func TestWriterSyncFailsDuringBootstrap(t *testing.T) {
 }
 
 func (s bootstrapScenario) checkFailedSyncsOfTheWriter() {
-	s.failSync(s.findWriter())
+	s.failWriterSync()
 	s.expectStaleNotice(s.listNodes())
 	s.waitForWrites()
 	// Only a first attempt is refused with storage_failed, and about half of the failed batches hold none.
