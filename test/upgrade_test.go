@@ -1,9 +1,11 @@
 package test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -19,11 +21,12 @@ import (
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
-// The commits of the releases with format versions 1, 2 and 3.
+// The commits of the releases with format versions 1 to 4.
 const (
 	firstReleaseCommit    = "ad29ca4"
 	releaseCommit         = "f9fbdff"
 	previousReleaseCommit = "cfa861c"
+	version4ReleaseCommit = "bde1430"
 )
 
 func buildRelease(t *testing.T, commit string) string {
@@ -95,6 +98,55 @@ func TestRollingUpgradeLosesNothingAndFailsNoCall(t *testing.T) {
 			s.checkPromises()
 		})
 	}
+}
+
+func TestFormatVersion4RunsMixedAndRollsBackUntilItIsRaised(t *testing.T) {
+	release, installed := buildRelease(t, version4ReleaseCommit), filepath.Join(t.TempDir(), "tidemark")
+	require.NoError(t, os.Symlink(release, installed))
+	s := startCluster(t, devcluster.Options{Executable: installed, UsesTLS: true, Topology: topology.GetDefault().KeepFirstVoters(5)})
+	restartOn := func(binary string, names ...string) {
+		require.NoError(t, os.Remove(installed))
+		require.NoError(t, os.Symlink(binary, installed))
+		for _, name := range names {
+			s.restartNodes(s.injectAction(devcluster.ActionStop, name)...)
+		}
+	}
+	s.startWorkload(getEditsWorkload())
+	restartOn(executable, s.listNodes()...)
+
+	// Release 0.4.0 reads this release's snapshots, checkpoints and backups, and blocks the upgrade.
+	joiner := s.addReplica("sa-east")
+	s.waitUntilServing(joiner)
+	follower := s.listVoters(s.findWriter())[0]
+	restartOn(release, joiner, follower)
+	oldJoiner := s.addReplica("sa-east")
+	s.waitUntilServing(oldJoiner)
+	s.waitForWrites()
+	s.requireReleaseRestoresBackup(release, follower)
+	_, stderr := runCommand(t, exitRefused, s.listAdministratorArguments("admin upgrade")...)
+	require.Contains(t, stderr, oldJoiner)
+
+	restartOn(executable, joiner, oldJoiner, follower)
+	s.upgradeFormat()
+	s.waitUntilServing(s.addReplica("sa-east"))
+	s.restartNodes(s.injectAction(devcluster.ActionKill, s.findWriter(), joiner)...)
+	s.waitUntilServing(s.addReplica("sa-east"))
+	s.waitForWrites()
+	s.checkPromises()
+}
+
+// requireReleaseRestoresBackup takes a backup with this release, and restores it with release into an empty directory.
+func (s *scenario) requireReleaseRestoresBackup(release, voter string) {
+	directory := s.t.TempDir()
+	backupPath, configPath := filepath.Join(directory, "backup"), s.cluster.GetConfigPath(voter)+".restored"
+	runCommand(s.t, exitSuccess, s.listAdministratorArguments("backup "+backupPath)...)
+	settings, err := os.ReadFile(s.cluster.GetConfigPath(voter))
+	require.NoError(s.t, err)
+	settings = regexp.MustCompile(`(?m)^data_dir *=.*$`).ReplaceAllLiteral(settings, fmt.Appendf(nil, "data_dir = %q", filepath.Join(directory, "data")))
+	require.NoError(s.t, os.WriteFile(configPath, settings, 0o600))
+	files, _ := s.cluster.GetCertificateFiles()
+	output, err := exec.Command(release, "restore", backupPath, "--drill", "--config", configPath, "--reviewer", files.CertificateFile).CombinedOutput()
+	require.NoError(s.t, err, "%s", output)
 }
 
 func TestOldFormatIsRefusedWhileItRunsAndConvertsAfterAFullStop(t *testing.T) {

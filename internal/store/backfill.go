@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -125,6 +126,25 @@ func (s *state) recordValueHashes(target *index.Index, hashes []valueHash) {
 			s.refreshHead()
 		}
 	})
+}
+
+// newUnhashedError names a key once only missing values can remain. If no node has that value, only a write of the key ends the error.
+func (s *state) newUnhashedError(head *Head) error {
+	err := fmt.Errorf("%w: %d remain", ErrValuesUnhashed, head.UnhashedValueCount)
+	if head.UnhashedValueCount > head.MissingCount {
+		return err
+	}
+	var sweep index.Sweep
+	source, isNamed := s.getIndex(), false
+	runSteps(s.mutex.GetReader(), func() bool {
+		return isNamed || source.SweepValues(&sweep, lockStepLength, func(id index.ValueID, revision *index.Revision) {
+			if !isNamed && revision.IsValueUnhashed() && revision.IsValueMissing() {
+				value, _ := source.GetValue(id)
+				err, isNamed = fmt.Errorf("%w, and this node lacks the value of key %q", err, value.Key), true
+			}
+		})
+	})
+	return err
 }
 
 // takeUnsavedHashes reports, once, that the backfill has ended and a checkpoint would now save its result.

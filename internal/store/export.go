@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 
@@ -38,11 +37,12 @@ func (r *journalReader) ExportSnapshot(withRequests bool) (*Export, error) {
 		return nil, errors.New("this node does not keep the request table")
 	}
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	head := r.GetHead()
 	if head.UnhashedValueCount > 0 {
-		return nil, fmt.Errorf("%w: %d remain", ErrValuesUnhashed, head.UnhashedValueCount)
+		r.mutex.Unlock()
+		return nil, r.newUnhashedError(head)
 	}
+	defer r.mutex.Unlock()
 	export := r.openExport(head, *r.journal.getNewest())
 	export.encoder.withRequests = withRequests
 	return export, nil

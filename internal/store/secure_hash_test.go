@@ -309,6 +309,8 @@ func TestFillRecordsTheHashOfAValueThatWasMissingAtTheUpgrade(t *testing.T) {
 		f.maintainUntilIdle()
 	}
 	require.EqualValues(t, 1, joiner.GetHead().UnhashedValueCount)
+	_, err := joiner.ExportSnapshot(false)
+	require.ErrorContains(t, err, `lacks the value of key "rule"`)
 	joiner.fillFrom(source, math.MaxInt)
 	require.Equal(t, source.computeHeadHash(), joiner.computeHeadHash())
 }

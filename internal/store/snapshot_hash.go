@@ -144,7 +144,7 @@ func (h stateHasher) appendInterval(input []byte, interval index.Interval) ([]by
 	var unhashedErr error
 	appendKey := func(key []byte, revision *index.Revision) {
 		if revision.IsValueUnhashed() && unhashedErr == nil {
-			unhashedErr = fmt.Errorf("%w: one has version %d", ErrValuesUnhashed, revision.Version)
+			unhashedErr = fmt.Errorf("%w: the first is that of key %q", ErrValuesUnhashed, key)
 		}
 		input = kv.AppendSecureHashInput(input, key, revision.GetMetadata(h.index.GetLease(key, revision)), int(revision.ValueSize), revision.SecureHash)
 	}

@@ -17,9 +17,9 @@ type Stats struct {
 	SegmentCount int
 	// HistoryBytes is the size of the retained batches. AppliedBytes grows by the size of each batch, and has any origin.
 	HistoryBytes, AppliedBytes int64
-	// LiveBytes and DictionaryCount are as in Head.
-	LiveBytes       int64
-	DictionaryCount int
+	// LiveBytes, UnhashedValueCount and DictionaryCount are as in Head.
+	LiveBytes, UnhashedValueCount int64
+	DictionaryCount               int
 	// RetainedRequestCount is the number of request IDs without a cursor, of at most RetainedRequestCapacity.
 	RetainedRequestCount, RetainedRequestCapacity int
 }
@@ -37,6 +37,7 @@ func (s *state) GetStats() Stats {
 		LiveBytes:       s.GetHead().LiveBytes,
 		DictionaryCount: len(s.GetHead().Dictionaries),
 
+		UnhashedValueCount:      s.GetHead().UnhashedValueCount,
 		RetainedRequestCount:    s.retainedRequests.GetUsage(nil).TotalCount,
 		RetainedRequestCapacity: s.options.getRetainedRequestCapacity(),
 	}

@@ -330,6 +330,7 @@ func (v *Voter) startDiskTask(task *consensus.DiskTask) {
 	if !task.IsShipped {
 		for _, b := range task.Batches {
 			go b.Pack()
+			go b.GetValueHashes() // They are ready when the batch is saved.
 		}
 	}
 	v.diskTasks <- task // At most one is outstanding.

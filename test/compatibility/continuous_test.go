@@ -16,10 +16,12 @@ import (
 	"github.com/dosmark/tidemark/internal/cli/backup"
 	"github.com/dosmark/tidemark/internal/cli/backup/continuous"
 	"github.com/dosmark/tidemark/internal/cli/backup/objectstore"
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/node"
 	"github.com/dosmark/tidemark/internal/testing/testcluster"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 // continuousDirectoryName is absent from the archives of releases without a continuous backup.
@@ -52,6 +54,16 @@ func startFollower(t *testing.T, endpoint, directory string) (stop func(lastCurs
 	}
 }
 
+// raiseFormatVersion omits the checks of admin upgrade, since an archive's roster has the addresses of its recording.
+func raiseFormatVersion(t *testing.T, endpoint string) {
+	connection, err := transport.Network{Dialer: new(net.Dialer)}.Connect(endpoint)
+	require.NoError(t, err)
+	defer connection.Close()
+	response, err := peerpb.NewAdminClient(connection).Upgrade(testnode.NewContext(t), &peerpb.UpgradeRequest{FormatVersion: batch.LatestFormatVersion})
+	require.NoError(t, err)
+	require.EqualValues(t, batch.LatestFormatVersion, response.FormatVersion)
+}
+
 func TestContinuousBackupIsContinuedAndOpensWhole(t *testing.T) {
 	checkedCount := 0
 	runOnEachRelease(t, func(t *testing.T, directory string) {
@@ -82,10 +94,15 @@ func TestContinuousBackupIsContinuedAndOpensWhole(t *testing.T) {
 		require.NoError(t, cluster.Start())
 		defer func() { require.NoError(t, cluster.Stop()) }()
 		stopFollower := startFollower(t, cluster.Endpoints[0], url)
-		cursor, err := connectClient(t, cluster.Endpoints).Put(testnode.NewContext(t), "next", nil)
+		writer, ctx := connectClient(t, cluster.Endpoints), testnode.NewContext(t)
+		_, err = writer.Put(ctx, "next", nil)
+		require.NoError(t, err)
+		raiseFormatVersion(t, cluster.Endpoints[0])
+		cursor, err := writer.Transact(ctx, client.Transaction{Operations: []client.Operation{client.NewDelete("next")}})
 		require.NoError(t, err)
 		stopFollower(cursor)
 		requireRestored(continuous.Target{Cursor: lastCursor})
+		requireRestored(continuous.Target{Cursor: cursor}) // Its batches have both format versions.
 	})
 	require.Positive(t, checkedCount)
 }

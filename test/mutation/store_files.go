@@ -36,7 +36,7 @@ var storeFileMutations = []mutation{
 	},
 	{
 		"copy: store a value that neither end has verified",
-		[]edit{{"store/fill.go", "err := f.values.verifyStored(record.Value, &expected.Revision);", "err := error(nil);"}},
+		[]edit{{"store/fill.go", "f.values.verifyFetched(record.Value, &expected.Revision)", "expected.SecureHash, error(nil)"}},
 		"replica/snapshot.TestCopyRefusesACorruptValueAndItsSourceFindsIt",
 	},
 }

@@ -106,6 +106,7 @@ func (m metricSink) addStore(stats store.Stats) {
 	m.addGauge("store_disk_bytes", "Size of the store's segments and checkpoint.", float64(stats.DiskBytes))
 	m.addGauge("store_history_bytes", "Size of the retained history.", float64(stats.HistoryBytes))
 	m.addGauge("store_live_bytes", "Size of the current keys and their values, as stored.", float64(stats.LiveBytes))
+	m.addGauge("store_unhashed_values", "Values from before format version 5 that the store has yet to hash. Until then it sends no snapshot.", float64(stats.UnhashedValueCount))
 	m.addGauge("store_dictionaries", "Compression dictionaries of release 0.1.0 that the store still holds.", float64(stats.DictionaryCount))
 	m.addGauge("request_ids_retained", "Request IDs without a cursor that a voter keeps for 24 hours. A client may hold as many as are free.", float64(stats.RetainedRequestCount))
 	m.addGauge("request_ids_retained_limit", "Capacity of that table; 0 on a replica.", float64(stats.RetainedRequestCapacity))
