@@ -37,7 +37,7 @@ groups:
           summary: "Most nodes in {{ $labels.member_region }} have expired within 2 minutes. If they are cut off, they serve old policy, marked stale."
           runbook: Silent node
       - alert: TidemarkAgentsInDoubt
-        expr: min by (state) (tidemark_fleet_agents{state=~"rejecting|expired"}) > 0
+        expr: min by (state) (tidemark_fleet_agents{state=~"rejecting|silent|expired"}) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:

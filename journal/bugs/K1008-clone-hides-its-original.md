@@ -1,6 +1,6 @@
 # K1008: a copy of a node hides its running original from confirmations
 
-**Open.**
+**Fixed for a copy of the files, and open for a clone of the block device.**
 
 **Found by** a model that checked the manual's limits against the code. A tester has repeated it on real processes: after `cp -a`, `put --wait-fleet` succeeded while the original answered with the old value.
 
@@ -13,6 +13,9 @@ A connected original registers again within a commit. One that is cut off is omi
 So a rule that keeps the original's entry also keeps that of every node that has lost power. Without a staleness bound that entry expires, and fails every confirmation until an operator removes it.
 With a bound, confirmations would wait for the whole bound after each power loss, instead of until the node is back. Neither was built.
 
-That argument does not cover a copy of the files, which has another inode and birth time. An agent already tells one by them (`readStamp` in `internal/agent/identity.go`). A node could too, but that was not built.
+**Fix for a copy of the files.** A node records the inode and birth time of its data directory in `directory-stamp`. If they differ at a start, it takes a new `directory-id`, and so another location.
+On real processes, a confirmation after `cp -a` now waits for the paused original. A directory that only 0.4.0 has used has no stamp, so its copy is not recognized.
 
-**Test.** `roster.TestConfirmationWaitsForTheOriginalOfAClonedNode` is expected to fail.
+**Cost.** If the files of a crashed node are moved to another disk, and the machine is rebooted, the earlier entry expires and needs `fleet remove`. So does a crash on a file system whose inode numbers change at a reboot.
+
+**Test.** `roster.TestCopyOfADirectoryHasAnotherLocation`. For a clone, `roster.TestConfirmationWaitsForTheOriginalOfAClonedNode` is expected to fail.

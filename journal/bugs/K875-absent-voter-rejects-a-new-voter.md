@@ -6,6 +6,10 @@
 
 **Cause.** `MayBeJoining` needs two unknown voters to report a change, and consults the configuration file only if the voter is not admitted. A resumed process is admitted.
 
-**Status.** Open, and no fix has been built. The voter could accept the names in its file while it has neither a quorum nor a writer.
+**Fix.** A voter that has neither a writer nor a quorum accepts the consensus messages of one unknown voter, if that one reports a later membership, is in the configuration file, and is not among the journal's removed names.
+The voter reads the file's list again every second ([K900](K900-lost-region-runbook-is-incomplete.md)), so this also covers one that was only cut off.
 
-**Test.** `node.TestVoterThatMissedAChangeAcceptsTheNewVoterOfItsFile` is expected to fail.
+**Cost.** During a loss of the quorum, the unrevoked key of a voter that `replace-voter` replaced counts for consensus messages on a voter whose file still lists it. That was already so after a reboot.
+A name that was removed, and then added again in the missed change, still needs a second new voter or a reboot.
+
+**Test.** `node.TestVoterThatMissedAChangeAcceptsTheNewVoterOfItsFile`. The tester's case and its control pass.

@@ -6,6 +6,11 @@
 
 **Cause.** `ErrRetired` stops the node's forwarder before `Deregister` runs. In K876's second case, the writer also ends the voter's certificate without waiting for it. In K877, a voter registers before it knows that it has a slot.
 
-**Status.** Open, and no fix has been built. The voter could deregister before its parts stop, and register only once it is admitted.
+**Fix.** A voter that exits with an error leaves through `Fleet/Deregister` ([K897](K897-failed-disk-leaves-an-entry.md)), which needs no forwarder, and accepts an unrevoked voter's certificate that has lost its slot.
+It also does so after a registration with an unknown outcome. A voter that finds itself restored from a memory snapshot does not, because the original has the same entry and may still run.
 
-**Test.** `node.TestRunningVoterThatIsReplacedLeavesTheRoster` is expected to fail. It shows the common cause. K877's own trigger is a race, and has no test.
+Registering only after the admission was rejected: a voter with a failed disk is never admitted, and still serves reads.
+
+**Cost.** A removed voter's key can remove that name's entries until it is revoked. If it is revoked first, or the process is killed, the entry expires and `TidemarkFleetMemberSilent` pages.
+
+**Test.** `node.TestRunningVoterThatIsReplacedLeavesTheRoster`. K877's own trigger is a race, which only the tester's cases cover. All four cases and their controls pass.

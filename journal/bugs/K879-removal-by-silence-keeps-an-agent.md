@@ -6,6 +6,9 @@
 
 **Cause.** `selectAgents` takes 3 s as the silence of every agent that has not expired.
 
-**Status.** Open, and no fix has been built. A host could report each agent's silence.
+**Fix.** A host reports the whole seconds of each silent agent's silence. For the agents of a silent host, the voter counts that host's missed heartbeats.
+With `member-timeout 0` such an agent raised no alert either, so `TidemarkAgentsInDoubt` now covers silent agents.
 
-**Test.** `agenthost.TestRemovalBySilenceTakesAnAgentThatHasNotExpired` is expected to fail.
+**Cost.** A host's report has one group for each distinct silence, and changes every second while an agent is silent. The agents of a host of 0.4.0 still count as silent for 3 s.
+
+**Test.** `agenthost.TestRemovalBySilenceTakesAnAgentThatHasNotExpired` and `TestRemovalBySilenceTakesTheAgentOfASilentHost`.

@@ -6,6 +6,9 @@
 
 **Cause.** Nodes and agents are selected apart, and each selection refuses a running name unless it has a silent row of its own kind.
 
-**Status.** Open, and no fix has been built. Accepting a silent row of either kind would let the removal of a running replica take another team's agent that is only cut off, so the command needs an owner too.
+**Fix.** Nodes and agents are selected together. A running one blocks the command only if no silent row of either kind has its name, as was already the rule within each kind.
 
-**Test.** `agenthost.TestRunningAgentDoesNotBlockTheRemovalOfANodeWithItsName` is expected to fail.
+**Cost.** A removal that is meant for a replica that still runs now takes a cut-off agent with the same name, instead of being refused. The same command took that agent before, as soon as the replica had stopped.
+An option for the owner was rejected, because an autoscaler's hook knows only the name.
+
+**Test.** `agenthost.TestRunningAgentDoesNotBlockTheRemovalOfANodeWithItsName`. The tester's cases cover both directions.

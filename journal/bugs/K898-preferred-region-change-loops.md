@@ -6,6 +6,8 @@
 
 **Cause.** A writer hands over by its own setting, and does not know its successor's.
 
-**Status.** Open, and no fix has been built. Voters could report the setting, and hand over only to one that agrees.
+**Fix.** A voter reports whether it prefers another region than its own. The writer does not return the role to such a voter.
 
-**Test.** `consensus.TestVotersThatPreferEachOthersRegionSettleOnOneWriter` is expected to fail.
+**Cost.** Until the rollout reaches the new region, the writer stays where it is. A voter of 0.4.0 does not report the flag, so change the setting and the release in separate rollouts.
+
+**Test.** `consensus.TestVotersThatPreferEachOthersRegionSettleOnOneWriter`. The tester's case has no handover in 30 s.

@@ -6,6 +6,8 @@
 
 **Cause.** A voter compares the file that it read at its start. The runbook omits the clients' endpoints and the replicas' `--join`.
 
-**Status.** Open, and no fix has been built. The voter could read the file again before it warns.
+**Fix.** A voter reads the list of voters in its file again every second, and ignores an invalid file. The runbook has a step for the endpoints and `JOIN`.
+`verify` still fails for an endpoint that does not answer, as its manual promises, since that may be a removed node that still serves. It now says that no member has the address, and names the remedy.
 
-**Test.** `test.TestCorrectedFileEndsAVotersWarning` is expected to fail.
+**Test.** `test.TestCorrectedFileEndsAVotersWarning`. The tester's case `warning` passes. The case `verify` omits the new step, so `experiments/runbooks/runbooks.py lost-region` replaces it.
+That one also checks a confirmation and every voter's warnings, and fails before the fix.

@@ -7,6 +7,17 @@ By reading, a replica's memory limit of 2 GiB includes its page cache, its 50 Gi
 
 **Cause.** These pages and defaults were never run as written at that size.
 
-**Status.** Open, and no fix has been built.
+**Fix.**
 
-**Test.** None yet.
+| Fault | Change |
+|---|---|
+| The replica's name | The unit passes `--name ${HOST}` |
+| The certificates' hosts | The guide lists the Services |
+| Changing the CA | The manual says to issue into a new directory |
+| Memory and storage | A replica has no memory limit, like a voter, and requests 75 GiB. The example values give a voter 100 GiB. The default stays, because Kubernetes refuses a change of a StatefulSet's claims |
+| The rollout | It keeps every old pod until a new one has been ready for `replica.minReadySeconds`. Readiness at `complete` was rejected, because it would delay the autoscaler's pods by minutes |
+| `monitor`, the agents' quota and a lost region | The guide has the grant, the advice to use several names, and the procedure |
+
+**Cost.** Each step of a rollout takes five minutes.
+
+**Test.** The three tests in `test/chart/manual_test.go` read the unit, the guide and the values. The rollout and the procedure for a lost region have not run, since no test has Kubernetes's controllers.

@@ -4,8 +4,10 @@
 
 **How it showed.** It registered from its old store, could not apply the upgrade's batch, and kept its entry through SIGTERM.
 
-**Cause.** Inferred: the writer accepts the entry of a release that cannot read the format, and that node never sees its entry.
+**Cause.** The writer accepted the entry of a release that cannot read the format, and that node never sees its entry.
 
-**Status.** Open, and no fix has been built. The writer could refuse a registration that states no format version.
+**Fix.** An entry states the latest format version of its process. From format version 5 on, the writer refuses a registration with a lower one, or with none.
 
-**Test.** None yet, since it needs the program of 0.3.0.
+**What remains.** In format version 4 the writer cannot tell 0.3.0 from 0.4.0, since neither states a version. Such an entry expires, and `TidemarkFleetMemberSilent` pages. `admin upgrade` ends that case.
+
+**Test.** `sequencer.TestWriterRefusesTheRegistrationOfAnEarlierRelease`. On real processes, a replica of 0.4.0 that started after the upgrade to version 5 left no entry.

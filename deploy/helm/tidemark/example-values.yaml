@@ -6,6 +6,7 @@ voterAddresses:
   eu-west: [eu-west-1.example.com:7460, eu-west-2.example.com:7460]
 voter:
   settings: preferred_writer_region = "us-east"
+  storage: {size: 100Gi} # For 30 GB of data, and the default history.
 monitoring: {enabled: true}
 agent:
   enabled: true

@@ -21,6 +21,7 @@ voter:
   setupEnvFrom: []
   # Further lines of the TOML configuration file, such as preferred_writer_region = "us-east". See docs/configuration.md.
   settings: ""
+  # See docs/operations.md for the size. Kubernetes refuses a change of it in an installed release, so enlarge the claims instead.
   storage: {size: 50Gi, className: ""}
   # A Service for each voter, through which other regions reach it. Annotations are templates, and can use {{ .voterName }}.
   service: {type: ClusterIP, annotations: {}}
@@ -38,7 +39,10 @@ replica:
   autoscaling: {minReplicas: 3, maxReplicas: 200, cpuUtilization: 70}
   service: {type: ClusterIP, annotations: {}}
   extraArgs: []
-  resources: {requests: {cpu: "1", memory: 2Gi, ephemeral-storage: 50Gi}, limits: {memory: 2Gi}}
+  # How long a rollout lets a new pod copy values from the old ones before it ends one. The default copies 30 GB at 100 MB/s.
+  minReadySeconds: 300
+  # For 30 GB of data. A memory limit would include the page cache, and values would then be read from the disk.
+  resources: {requests: {cpu: "1", memory: 2Gi, ephemeral-storage: 75Gi}}
   nodeSelector: {}
   tolerations: []
 

@@ -4,6 +4,9 @@ apiVersion: apps/v1
 kind: Deployment
 metadata: {{- include "tidemark.metadata" $component | nindent 2 }}
 spec:
+  minReadySeconds: {{ int .Values.replica.minReadySeconds }}
+  progressDeadlineSeconds: {{ add .Values.replica.minReadySeconds 600 }}
+  strategy: {rollingUpdate: {maxUnavailable: 0}}
   selector:
     matchLabels: {{- include "tidemark.labels" $component | nindent 6 }}
   template:
