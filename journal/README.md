@@ -54,6 +54,7 @@ Entries describe the code of their time; [`docs/`](../docs) describes today's. [
 - [One sync or two on followers](follower-syncs.md)
 - [Format version 2](format-version-2.md)
 - [Format version 4, and the end of running in versions 1 and 2](format-version-4.md)
+- [Format version 5: hashes that resist a forger](format-version-5.md)
 - [The full data set on separate machines](full-size-machines.md)
 - [Where the time goes at the full size](time-at-full-size.md)
 - [The history checker](history-checker.md)
