@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -127,6 +128,38 @@ func TestSnapshotHashOfAPastBatchRebuildsItsClusterState(t *testing.T) {
 	f.maintainUntilIdle()
 	_, err = f.ComputeSnapshotHash(t.Context(), 2)
 	require.ErrorIs(t, err, store.ErrTrimmed)
+}
+
+func TestBackfillAndSnapshotHashRunBesideApplyAndCompaction(t *testing.T) {
+	m := newModelOfVersion(batch.FormatVersion4)
+	m.appendRandomBatches(100)
+	m.appendUpgrade(batch.FormatVersion5)
+	upgradeIndex := m.getLastIndex()
+	m.appendRandomBatches(300)
+	reference, f := newFixture(t, m), newFixture(t, m)
+	reference.applyThrough(upgradeIndex)
+	reference.maintainUntilIdle()
+	reference.applyAll()
+	f.applyThrough(upgradeIndex)
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workers.Go(f.applyAll)
+	workers.Go(func() {
+		for f.GetHead().Index < m.getLastIndex() {
+			f.maintainOnce()
+		}
+		f.maintainUntilIdle()
+	})
+	for batchIndex, err := uint64(0), error(nil); batchIndex < m.getLastIndex() || err != nil; {
+		var hash [32]byte
+		batchIndex = f.GetHead().Index
+		if hash, err = f.ComputeSnapshotHash(t.Context(), batchIndex); !errors.Is(err, store.ErrTrimmed) && !errors.Is(err, store.ErrValuesUnhashed) {
+			require.NoError(t, err)
+			expected, err := reference.ComputeSnapshotHash(t.Context(), batchIndex)
+			require.NoError(t, err)
+			require.Equal(t, expected, hash, "index %d", batchIndex)
+		}
+	}
 }
 
 func TestRestoredStoreHasTheHashOfItsOrigin(t *testing.T) {

@@ -106,8 +106,9 @@ func FuzzUnpackDeltas(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		checksum := xxh3.Hash128(body).Bytes()
 		if unpacked, err := batch.Unpack(append(checksum[:], body...), newBaseReader(bases)); err == nil {
-			_, err := batch.Parse(unpacked.GetBytes())
+			parsed, err := batch.Parse(unpacked.GetBytes())
 			require.NoError(t, err)
+			require.Equal(t, parsed.GetSecureHash(), unpacked.GetSecureHash())
 		}
 	})
 }
