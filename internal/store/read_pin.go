@@ -51,6 +51,22 @@ func (r *journalReader) RetainBacklog(afterIndex uint64) {
 	}
 }
 
+// RetainJoinerBacklog pins the batches after afterIndex for a subscriber that lacks values. It needs them whole, and lags by up
+// to the time of a full copy (K1026). So this pin also exceeds the limit on bytes, by up to half of the spare disk space.
+func (r *journalReader) RetainJoinerBacklog(afterIndex uint64) {
+	if position, err := r.GetPosition(afterIndex); err == nil && afterIndex < r.GetHead().Index {
+		r.joinerPin.addCursor(position.Cursor, r.options.Clock.GetElapsed(), subscriberPinInterval)
+	}
+}
+
+// measureJoinerAllowance returns the bytes by which RetainJoinerBacklog may exceed the other pins. They are as many as then remain spare.
+func (s *state) measureJoinerAllowance(now time.Duration) int64 {
+	if s.options.GetSpareDiskSize == nil || s.joinerPin.getCursor(now) == math.MaxUint64 {
+		return 0
+	}
+	return max(s.options.GetSpareDiskSize(), 0)
+}
+
 func (p *readPin) addCursor(cursor uint64, now, duration time.Duration) {
 	number := now / duration
 	p.mutex.Lock()

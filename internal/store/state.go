@@ -27,8 +27,10 @@ type state struct {
 	batchSignals  [32]syncutil.Signal
 	readPin       readPin
 	subscriberPin readPin
-	archivePin    archivePin
-	valueCache    valueCache
+	// joinerPin holds the backlogs of the subscribers that lack values.
+	joinerPin  readPin
+	archivePin archivePin
+	valueCache valueCache
 	// deltaLog is set by the first resetState.
 	deltaLog *deltalog.Log
 	// closed is set under the mutex of every role that writes.

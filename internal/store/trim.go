@@ -49,10 +49,11 @@ type trimmer struct{ *state }
 // releases the revisions before it.
 func (t *trimmer) trimHistory() (hasDamagedFile bool) {
 	now := t.options.Clock.GetElapsed()
+	joinerAllowance := t.measureJoinerAllowance(now)
 	var historyEnd, corruptIndex uint64
 	runSteps(t.mutex, func() bool {
 		pinnedIndex, count := t.getPinnedIndex(), 0
-		for ; count < lockStepLength && t.shouldTrimOldestBatch(now, pinnedIndex) && !t.waitsForArchive(); count++ {
+		for ; count < lockStepLength && t.shouldTrimOldestBatch(now, pinnedIndex, joinerAllowance) && !t.waitsForArchive(); count++ {
 			count += t.journal.removeBase()
 		}
 		if count > 0 {
@@ -85,14 +86,18 @@ func (t *trimmer) getPinnedIndex() uint64 {
 	return pinnedIndex
 }
 
-func (t *trimmer) shouldTrimOldestBatch(now time.Duration, pinnedIndex uint64) bool {
+func (t *trimmer) shouldTrimOldestBatch(now time.Duration, pinnedIndex uint64, joinerAllowance int64) bool {
 	base, newest, retention := t.journal.getBase(), t.journal.getNewest(), &t.options.Retention
 	if base == newest {
 		return false
 	}
 	oldest := t.journal.getRecord(base.position.Index + 1)
+	joinerCursor, size := t.joinerPin.getCursor(now), newest.totalBytes-base.totalBytes
+	if oldest.position.Cursor > joinerCursor {
+		size -= joinerAllowance
+	}
 	exceedsLimits := func(bytesFactor, changesFactor int64) bool {
-		return (newest.totalBytes-base.totalBytes)/bytesFactor > retention.MaxBytes ||
+		return size/bytesFactor > retention.MaxBytes ||
 			(newest.totalChanges-base.totalChanges)/changesFactor > retention.MaxChanges
 	}
 	// The writers' uptime also covers the time for which this node was stopped or behind.
@@ -106,7 +111,7 @@ func (t *trimmer) shouldTrimOldestBatch(now time.Duration, pinnedIndex uint64) b
 		return false
 	case oldest.position.Index > pinnedIndex && (localAge < pinAgeFactor*retention.MinAge || !exceedsLimits(pinRetentionFactor, pinRetentionFactor)):
 		return false // Also if a read pins the batch.
-	case oldest.position.Cursor > min(t.readPin.getCursor(now), t.subscriberPin.getCursor(now)):
+	case oldest.position.Cursor > min(t.readPin.getCursor(now), t.subscriberPin.getCursor(now), joinerCursor):
 		return age/readPinFactor > retention.MaxAge || exceedsLimits(pinRetentionFactor, readPinFactor)
 	case oldest.position.Index > pinnedIndex:
 		return true

@@ -147,6 +147,36 @@ func TestJoinerThatIsCompleteStillReceivesEditsOfSkippedVersionsWhole(t *testing
 	})
 }
 
+// K1026. The joiner reads one group while ten times the retention is written.
+func TestSourceRetainsAJoinersBacklogWhileItsDiskHasSpace(t *testing.T) {
+	const retainedSize = 256 << 10
+	for spareSize, isRetained := range map[int64]bool{1 << 30: true, retainedSize: false} {
+		manualClock, journal := new(clock.Manual), batchtest.NewJournal()
+		source, err := store.Open(store.Options{
+			FS: faultfs.NewMemory(0), Directory: "store", Clock: manualClock, Retention: store.Retention{MaxBytes: retainedSize},
+			GetSpareDiskSize: func() int64 { return spareSize },
+		})
+		require.NoError(t, err)
+		require.NoError(t, source.Apply(journal.BuildBatch(newDocument(documentKey))))
+		joiner := openJoinerStore(t, source)
+		for range 10 * retainedSize / documentSize {
+			require.NoError(t, source.Apply(journal.BuildBatch(newEdit(journal.Records[documentKey]))))
+		}
+		missing := &peerpb.MissingValues{Cursor: joiner.GetHead().Cursor, Ranges: []*peerpb.VersionRange{{Last: math.MaxUint64}}}
+		manualClock.Advance(10 * time.Second)
+		_, err = (&Server{Reader: source.Reader}).ReadDecodableGroup(joiner.GetHead().Index+1, false, missing)
+		require.NoError(t, err)
+		_, err = source.Maintain()
+		require.NoError(t, err)
+		require.Equal(t, isRetained, source.GetHead().TrimIndex <= joiner.GetHead().Index, "with %d spare bytes", spareSize)
+
+		manualClock.Advance(time.Minute)
+		_, err = source.Maintain()
+		require.NoError(t, err)
+		require.Greater(t, source.GetHead().TrimIndex, joiner.GetHead().Index, "the joiner has stopped reading")
+	}
+}
+
 func TestJoinerBehindTheTrimPointContinuesWithoutABase(t *testing.T) {
 	manualClock, journal := new(clock.Manual), batchtest.NewJournal()
 	source, err := store.Open(store.Options{FS: faultfs.NewMemory(0), Directory: "store", Clock: manualClock, Retention: store.Retention{MaxChanges: 4}})

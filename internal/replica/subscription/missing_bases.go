@@ -39,6 +39,7 @@ func (s *Server) ReadDecodableGroup(first uint64, acceptsDeltas bool, missing *p
 	if err != nil || missing == nil {
 		return group, err
 	}
+	s.Reader.RetainJoinerBacklog(first - 1)
 	buffer := readBuffers.Get()
 	defer readBuffers.Put(buffer)
 	replace := func(mutations []batch.Mutation, baseVersions []uint64) [][]byte {
