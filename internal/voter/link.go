@@ -17,7 +17,6 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/platform/clock"
-	"github.com/dosmark/tidemark/internal/platform/eventloop"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/bypass"
@@ -33,9 +32,6 @@ const (
 	reconnectDelay = 50 * time.Millisecond
 	// rejectionDelay follows a stream that the peer refused, which a quick retry cannot cure.
 	rejectionDelay = 5 * time.Second
-	// maxReportAge is how long the last report is repeated while the core is busy,
-	// for example with a range delete of millions of keys. That is no reason for an election.
-	maxReportAge = 5 * time.Second
 	// linkIdleTimeout closes the link to a voter that the core no longer addresses.
 	linkIdleTimeout = 10 * time.Second
 
@@ -62,15 +58,13 @@ type link struct {
 	recipientTimes map[string]time.Duration
 
 	// reports holds only the latest report, which supersedes all earlier ones.
-	reports      chan *consensus.Report
-	latestReport atomic.Pointer[consensus.Report]
+	reports chan *consensus.Report
 	// reportConn is nil unless the stream of reports is open, and its peer takes datagrams.
 	reportConn     atomic.Pointer[datagram.Conn]
 	reportSchedule reportSchedule
-	// repeatTimer queues latestReport if that was a datagram without a successor.
-	repeatTimer *eventloop.Timer
-	appends     chan queuedAppend
-	queuedSize  atomic.Int64
+	repeater       *reportRepeater
+	appends        chan queuedAppend
+	queuedSize     atomic.Int64
 	// deltaSender belongs to sendAppends.
 	deltaSender DeltaSender
 	// recipientNames has the keys of recipientTimes, for readers without the Voter's lock.
@@ -122,9 +116,8 @@ func (s *linkSet) openLink(target transport.Target) *link {
 		permissions:    s.options.Permissions,
 		monitor:        s.options.Monitor,
 	}
-	l.repeatTimer = eventloop.NewTimer(func() { trySend(l.reports, l.latestReport.Load()) })
+	l.repeater = newReportRepeater(ctx, l.reports)
 	s.links[target] = l
-	s.senders.Go(func() { l.repeatReports(ctx) })
 	s.senders.Go(func() { s.runConnection(ctx, target, transport.ClassControl, l.sendReports) })
 	s.senders.Go(func() { s.runConnection(ctx, target, transport.ClassJournal, l.sendAppends) })
 	return l
@@ -249,20 +242,6 @@ func (l *link) sendReports(ctx context.Context, client peerpb.ConsensusClient) e
 			if stream.Send(encoded) != nil {
 				<-ctx.Done()
 			}
-		}
-	}
-}
-
-// repeatReports queues the latest report again while the core produces none, for at most maxReportAge.
-func (l *link) repeatReports(ctx context.Context) {
-	// The first repeat can take two intervals, which must stay well below the shortest election timeout.
-	const repeatInterval = consensus.ReportInterval
-	var previous *consensus.Report
-	for age := time.Duration(0); clock.Sleep(ctx, repeatInterval); age += repeatInterval {
-		if latest := l.latestReport.Load(); latest != previous {
-			previous, age = latest, 0
-		} else if latest != nil && age < maxReportAge {
-			trySend(l.reports, latest)
 		}
 	}
 }

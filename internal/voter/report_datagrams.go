@@ -57,13 +57,12 @@ func (s *reportSchedule) selectCarrier(report *consensus.Report, isRedundant boo
 // sendReport sends the report of envelope as a datagram at once, queues it for the stream, or waits for its successor.
 func (l *link) sendReport(envelope consensus.Envelope, now time.Duration) {
 	report := envelope.Message.(*consensus.Report)
-	l.latestReport.Store(report)
 	carrier := l.reportSchedule.selectCarrier(report, envelope.IsRedundant, now)
 	if carrier == carrierNone || carrier == carrierDatagram && l.sendDatagram(report) {
-		l.repeatTimer.Reset(maxReportGap)
+		l.repeater.scheduleRepeat(report, maxReportGap)
 		return
 	}
-	l.repeatTimer.Stop()
+	l.repeater.scheduleRepeat(report, firstRepeatDelay)
 	tryReceive(l.reports)
 	trySend(l.reports, report)
 }
