@@ -30,6 +30,9 @@ const (
 	loadServiceCount, loadKeysPerService = 40_000, 5
 	loadValueSize                        = 200
 	watchesPerClient                     = 10
+	// One write in editInterval changes editSize bytes of one of its client's documents.
+	editInterval, documentCount, documentSize, editSize = 10, 10, 15_000, 100
+	importValueSize, importWindowLength                 = 15_000, 1000
 	// steadyDuration is how long the cluster must save the whole load, after everything has caught up.
 	steadyDuration = 3 * time.Second
 )
@@ -46,6 +49,9 @@ type constantLoad struct {
 	// watchCursors has the cursor of each watch's last update, or 0 if that was stale.
 	watchCursors []atomic.Uint64
 	mirrors      []*client.Mirror
+	// watchers has the clients of the watches, which read no update while watchGate is locked.
+	watchers  []*client.Client
+	watchGate sync.RWMutex
 }
 
 func formatServicePrefix(index int) string { return fmt.Sprintf("load/%06d/", index%loadServiceCount) }
@@ -58,10 +64,11 @@ func startConstantLoad(s *scenario, observed []string) *constantLoad {
 	for _, region := range regions {
 		writer := l.connectSecurely(s.listReplicas(region))
 		l.writers = append(l.writers, writer)
-		l.workers.Go(func() { l.runWriter(writer, float64(*recoveryRate)/float64(len(regions))) })
+		l.workers.Go(func() { l.runWriter(writer, region, float64(*recoveryRate)/float64(len(regions))) })
 	}
 	for firstIndex := 0; firstIndex < len(l.watchCursors); firstIndex += watchesPerClient {
 		watcher := l.connectSecurely(observed)
+		l.watchers = append(l.watchers, watcher)
 		for index := firstIndex; index < min(firstIndex+watchesPerClient, len(l.watchCursors)); index++ {
 			l.workers.Go(func() { l.runWatch(watcher, index) })
 		}
@@ -82,11 +89,19 @@ func (l *constantLoad) connectSecurely(names []string) *client.Client {
 	return connected
 }
 
-func (l *constantLoad) runWriter(writer *client.Client, ratePerSecond float64) {
+func (l *constantLoad) runWriter(writer *client.Client, region string, ratePerSecond float64) {
+	documents := make([]byte, documentCount*documentSize)
+	_, _ = rand.Read(documents) // It never fails.
 	for sentCount, startTime := 0, time.Now(); l.ctx.Err() == nil; time.Sleep(2 * time.Millisecond) {
 		for ; float64(sentCount) < time.Since(startTime).Seconds()*ratePerSecond && l.ctx.Err() == nil; sentCount++ {
 			key, value := fmt.Sprint(formatServicePrefix(mathrand.N(loadServiceCount)), mathrand.N(loadKeysPerService)), make([]byte, loadValueSize)
 			_, _ = rand.Read(value) // It never fails.
+			if sentCount%editInterval == 0 {
+				index := mathrand.N(documentCount)
+				document := documents[index*documentSize:][:documentSize]
+				copy(document[mathrand.N(documentSize-editSize):], value[:editSize])
+				key, value = fmt.Sprint("documents/", region, "/", index), slices.Clone(document)
+			}
 			// The deadline counts from when the write was due, so a client that blocks does not lower the load unnoticed.
 			ctx, cancel := context.WithDeadline(l.ctx, startTime.Add(time.Duration(float64(sentCount)/ratePerSecond*float64(time.Second))+steadyDuration))
 			writer.TransactAsync(ctx, client.Transaction{Operations: []client.Operation{client.NewPut(key, value)}}, func(_ uint64, err error) {
@@ -106,8 +121,31 @@ func (l *constantLoad) runWatch(watcher *client.Client, index int) {
 		if update.Stale {
 			update.Cursor = 0
 		}
+		l.watchGate.RLock()
 		l.watchCursors[index].Store(update.Cursor)
+		l.watchGate.RUnlock()
 	}
+}
+
+// runImport writes through the named nodes as fast as they allow, for duration.
+func (l *constantLoad) runImport(names []string, duration time.Duration) {
+	ctx, cancel := context.WithTimeout(l.ctx, duration)
+	defer cancel()
+	importer, slots := l.connectSecurely(names), make(chan struct{}, importWindowLength)
+	for index := 0; ctx.Err() == nil; index++ {
+		slots <- struct{}{}
+		value := make([]byte, importValueSize)
+		_, _ = rand.Read(value) // It never fails.
+		put := client.NewPut(fmt.Sprint("import/", index%importWindowLength), value)
+		importer.TransactAsync(ctx, client.Transaction{Operations: []client.Operation{put}}, func(uint64, error) { <-slots })
+	}
+}
+
+// listRelays returns those of replicas that follow a voter.
+func (l *constantLoad) listRelays(replicas []string) []string {
+	relays := slices.DeleteFunc(slices.Clone(replicas), func(name string) bool { return !slices.Contains(l.listVoters(), l.getStatus(name).Upstream) })
+	require.NotEmpty(l.t, relays)
+	return relays
 }
 
 // waitForRecovery requires that every part returns to its state without a fault, and logs when each had.
@@ -145,6 +183,14 @@ func (l *constantLoad) waitForRecovery(name string) {
 		return !slices.ContainsFunc(l.mirrors, func(mirror *client.Mirror) bool {
 			view, err := mirror.GetView()
 			return err != nil || view.Stale || view.Cursor < cursor
+		})
+	})
+	waitForPart("clients", func() bool {
+		ctx, cancel := context.WithTimeout(l.ctx, steadyDuration)
+		defer cancel()
+		return !slices.ContainsFunc(l.watchers, func(watcher *client.Client) bool {
+			record, err := watcher.Get(ctx, "load/marker")
+			return err != nil || record.Version < cursor
 		})
 	})
 	failureCount, failureTime := l.failureCount.Load(), time.Now()
@@ -197,5 +243,30 @@ func TestClusterRecoversFromEachFaultUnderLoad(t *testing.T) {
 		s.injectAction(fault.repair, names...)
 		load.waitForRecovery(fmt.Sprint(fault.action, fault.targets))
 	}
+
+	relays := s.injectAction(devcluster.ActionKill, load.listRelays(replicas)...)
+	time.Sleep(*recoveryOutage)
+	s.injectAction(devcluster.ActionStart, relays...)
+	load.waitForRecovery("kill the relays")
+
+	s.injectFault(devcluster.Fault{Action: devcluster.ActionLimitBandwidth, Targets: []string{region}, BandwidthMbit: 1})
+	time.Sleep(*recoveryOutage)
+	s.injectAction(devcluster.ActionHeal)
+	load.waitForRecovery("narrow the region's links")
+
+	load.watchGate.Lock()
+	time.Sleep(*recoveryOutage)
+	load.watchGate.Unlock()
+	load.waitForRecovery("stall the watches")
+
+	load.runImport(replicas, *recoveryOutage)
+	load.waitForRecovery("import")
+
+	s.injectAction(devcluster.ActionIsolate, region)
+	writer := s.injectAction(devcluster.ActionKill, devcluster.TargetWriter)
+	time.Sleep(*recoveryOutage)
+	s.injectAction(devcluster.ActionHeal)
+	s.injectAction(devcluster.ActionStart, writer...)
+	load.waitForRecovery("isolate the region and kill the writer")
 	s.checkPromises()
 }
