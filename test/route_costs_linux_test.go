@@ -27,7 +27,6 @@ import (
 	"github.com/dosmark/tidemark/internal/dev/topology"
 	"github.com/dosmark/tidemark/internal/model/wire"
 	"github.com/dosmark/tidemark/internal/serving/auth"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/testing/testcluster"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
@@ -96,7 +95,7 @@ func TestCostliestRequestsStayWithinAMemoryCap(t *testing.T) {
 		})
 	}
 	t.Run("replica", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "K953", f.sendCostlyRequests(t, f.issueConfig(auth.RoleReplica, "costly", false), peerMethodPrefix), "allocated")
+		require.NoError(t, f.sendCostlyRequests(t, f.issueConfig(auth.RoleReplica, "costly", false), peerMethodPrefix))
 	})
 	t.Run("listing", func(t *testing.T) {
 		var grants strings.Builder

@@ -156,7 +156,7 @@ func (n *Node) newServers() (*servers, error) {
 	} else {
 		n.voter.RegisterAdmin(sharedRegistrar)
 		n.voter.Register(grpcServer)
-		n.history.Local.Register(grpcServer)
+		n.history.Local.Register(sharedRegistrar)
 	}
 	handler, err := n.newHTTPHandler(nativeServer, limiter)
 	httpServer := &http.Server{

@@ -22,6 +22,7 @@ import (
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/bypass"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/transport/rpc"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
 	"github.com/dosmark/tidemark/internal/voter/sequencer"
 )
@@ -189,14 +190,14 @@ func (v *Voter) receiveForwardRequests(stream peerpb.Forwarding_ForwardServer, s
 		if len(request.ClusterId) == 0 {
 			return v.refuseFirstRelease(stream.Context())
 		}
-		if err := pipeline.Submit(v.newForwardTask(request, sender, self, isBulk)); err != nil {
+		if err := pipeline.Submit(v.newForwardTask(request, sender, self, isBulk, rpc.DetachRequest(stream.Context()))); err != nil {
 			return err
 		}
 	}
 }
 
-// newForwardTask returns the task that decodes and orders request.
-func (v *Voter) newForwardTask(request *peerpb.ForwardRequest, sender *sequencer.Sender, self *forwardStream, isBulk bool) syncutil.Task {
+// newForwardTask returns the task that decodes and orders request, and then calls release.
+func (v *Voter) newForwardTask(request *peerpb.ForwardRequest, sender *sequencer.Sender, self *forwardStream, isBulk bool, release func()) syncutil.Task {
 	var prepared sequencer.Request
 	var decodeErr error
 	arrivalTime := time.Now()
@@ -205,6 +206,7 @@ func (v *Voter) newForwardTask(request *peerpb.ForwardRequest, sender *sequencer
 		Size:    request.SizeVT() + valuesSize,
 		Prepare: func() { prepared, decodeErr = v.prepareRequest(sender, request) },
 		Commit: func() error {
+			defer release()
 			self.session.Store(request.Session)
 			if decodeErr != nil {
 				return v.convertDecodeError(decodeErr)

@@ -32,7 +32,12 @@ func CheckFields(data []byte, message proto.Message) error {
 // decoded. It returns an error if data has too many fields or levels. A field takes 2 bytes on the wire
 // and up to 200 once decoded, and each level a stack frame, so a size limit alone does not bound that memory.
 func MeasureDecoded(data []byte, message proto.Message) (size int, err error) {
-	totals := fieldTotals{size: len(data)}
+	return MeasureDecodedWithin(data, message, maxFieldCount)
+}
+
+// MeasureDecodedWithin is MeasureDecoded with another limit on the fields.
+func MeasureDecodedWithin(data []byte, message proto.Message, fieldLimit int) (size int, err error) {
+	totals := fieldTotals{size: len(data), fieldLimit: fieldLimit}
 	err = totals.addMessage(data, message.ProtoReflect().Descriptor(), 1)
 	return totals.size, err
 }
@@ -46,7 +51,7 @@ func MeasureDecodedJSON(text []byte) (size int, err error) {
 	return len(text) + objectCount*MessageOverhead + bytes.Count(text, []byte(","))*packedElementSize, nil
 }
 
-type fieldTotals struct{ fieldCount, size int }
+type fieldTotals struct{ fieldCount, fieldLimit, size int }
 
 func (t *fieldTotals) addMessage(data []byte, descriptor protoreflect.MessageDescriptor, depth int) error {
 	if depth > maxNestingDepth {
@@ -55,8 +60,8 @@ func (t *fieldTotals) addMessage(data []byte, descriptor protoreflect.MessageDes
 	t.size += MessageOverhead
 	for fields := descriptor.Fields(); len(data) > 0; {
 		t.fieldCount++
-		if t.fieldCount > maxFieldCount {
-			return fmt.Errorf("request has more than %d fields", maxFieldCount)
+		if t.fieldCount > t.fieldLimit {
+			return fmt.Errorf("request has more than %d fields", t.fieldLimit)
 		}
 		number, wireType, size := protowire.ConsumeField(data)
 		if size < 0 {

@@ -11,6 +11,7 @@ import (
 // addAdmission puts each pool's name into its metric names, since the pools differ in their units.
 func (m metricSink) addAdmission(controller *admission.Controller) {
 	m.addGauge("admission_transit_bytes", "Unread requests and unsent responses of clients.", float64(controller.Transit.GetSize()))
+	m.addGauge("admission_replica_transit_bytes", "Connections, calls and messages of replicas.", float64(controller.ReplicaTransit.GetSize()))
 	for _, pool := range controller.GetReports() {
 		prefix := "admission_" + strings.ToLower(strings.ReplaceAll(pool.Name, " ", "_"))
 		m.addGauge(prefix+"_limit", "Limit on the "+pool.Name+" of all clients.", float64(pool.Capacity))

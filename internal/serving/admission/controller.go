@@ -20,7 +20,7 @@ type Limits struct {
 	WaitingReadCount                   int64
 	WatchCount                         int64
 	// The rest are in bytes.
-	RequestMemorySize, ResponseMemorySize, PendingWriteSize, TransitMemorySize int64
+	RequestMemorySize, ResponseMemorySize, PendingWriteSize, TransitMemorySize, ReplicaTransitSize int64
 }
 
 // startingCallsPerCPU keeps the run queue of each CPU near a millisecond.
@@ -45,6 +45,8 @@ type Controller struct {
 	// The capacity of these two is set by their listeners, from DivideDescriptors.
 	GRPCConnections, HTTPConnections *Pool
 	Transit                          *TransitMemory
+	// ReplicaTransit counts what the calls between nodes hold for replicas.
+	ReplicaTransit *TransitMemory
 	// WatchCacheSize bounds the bytes of events that all watches share.
 	WatchCacheSize int
 
@@ -68,6 +70,7 @@ func newController(limits Limits, memoryLimit int64, logger *slog.Logger) *Contr
 	scaleLimit := func(limit int64) int64 { return int64(float64(limit) * memoryFactor) }
 	c := &Controller{WatchCacheSize: int(scaleLimit(192 << 20))}
 	c.Transit = newTransitMemory(cmp.Or(limits.TransitMemorySize, scaleLimit(256<<20)), logger)
+	c.ReplicaTransit = newTransitMemory(cmp.Or(limits.ReplicaTransitSize, scaleLimit(512<<20)), logger)
 	// A default is what one client can hold, so the pool adds its reserve for the others.
 	addScaledPool := func(name string, capacity, defaultShare int64) *Pool {
 		return c.addPool(name, cmp.Or(capacity, scaleLimit(defaultShare+defaultShare/reserveDivisor)))

@@ -52,7 +52,7 @@ func (s *Server) ReadArchive(ctx context.Context, request *peerpb.ArchiveQuery) 
 
 func (s *Server) checkCluster(requestedID []byte) error {
 	if clusterID := s.saved.GetHead().ClusterID; !bytes.Equal(requestedID, clusterID[:]) {
-		return status.Errorf(codes.FailedPrecondition, "the query is for cluster %x, but this is cluster %v", requestedID, clusterID)
+		return status.Errorf(codes.FailedPrecondition, "the query is for cluster %.32x, but this is cluster %v", requestedID, clusterID)
 	}
 	return nil
 }

@@ -21,6 +21,7 @@ const (
 // meteredCall is what one call of a client holds, through gRPC or HTTP. In gRPC, its stream outlives its
 // handler while a response is queued, and its handler outlives a stream that the client resets.
 type meteredCall struct {
+	// admitted is nil for a replica's call between nodes.
 	admitted *admission.Call
 	// account is that of the call's connection.
 	account *admission.TransitAccount
@@ -152,7 +153,7 @@ func (c *meteredCall) endStream() {
 	if c.stallTimer != nil {
 		c.stallTimer.Stop()
 	}
-	if !c.isHandling {
+	if !c.isHandling && c.admitted != nil {
 		c.admitted.End()
 	}
 }

@@ -82,6 +82,10 @@ func (m meteringCredentials) secureSocket(socket net.Conn) (secured net.Conn, in
 func (m meteringCredentials) newConnection(socket, secured net.Conn, state *tls.ConnectionState, cancelAbort func() bool) *meteredConnection {
 	client := identifyClient(state, socket.RemoteAddr().String())
 	identity := auth.GetConnectionIdentity(state)
+	var replicaAccount *admission.TransitAccount
+	if identity.Role == auth.RoleReplica {
+		replicaAccount = m.limiter.openReplicaAccount(client, socket)
+	}
 	return &meteredConnection{
 		Conn:       secured,
 		socket:     socket,
@@ -93,7 +97,8 @@ func (m meteringCredentials) newConnection(socket, secured net.Conn, state *tls.
 		unreadSize: len(http2.ClientPreface),
 		calls:      map[uint32]*meteredCall{},
 
-		cancelAbort: cancelAbort,
+		cancelAbort:    cancelAbort,
+		replicaAccount: replicaAccount,
 	}
 }
 
@@ -106,6 +111,8 @@ type meteredConnection struct {
 	limiter *Limiter
 	client  admission.Client
 	account *admission.TransitAccount
+	// replicaAccount is nil unless role is that of a replica. It takes the place of account for calls between nodes.
+	replicaAccount *admission.TransitAccount
 	// role is that of the certificate of the other end, if it has one.
 	role   auth.Role
 	caller *auth.Caller
@@ -131,7 +138,7 @@ type meteredConnection struct {
 	unwrittenSize int // The rest of the current frame's payload.
 
 	mutex sync.Mutex
-	// calls holds the clients' streams that gRPC has not ended. It is nil once the connection is closed.
+	// calls holds the clients' and replicas' streams that gRPC has not ended. It is nil once the connection is closed.
 	calls map[uint32]*meteredCall
 }
 
@@ -273,6 +280,9 @@ func (c *meteredConnection) recordSentFrame(frame http2.FrameHeader) {
 func (c *meteredConnection) Close() error {
 	c.cancelAbort()
 	c.account.Close()
+	if c.replicaAccount != nil {
+		c.replicaAccount.Close()
+	}
 	c.limiter.grpcSlots.removeSocket(c.socket)
 	c.mutex.Lock()
 	calls := c.calls

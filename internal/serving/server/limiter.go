@@ -125,7 +125,11 @@ func (l *Limiter) admitCall(ctx context.Context, info *tap.Info) (context.Contex
 		pool, isClientMethod = l.controller.UnaryCalls, true
 	}
 	if !isClientMethod {
-		return ctx, l.admitPeerCall(ctx, connection, method)
+		err := l.admitPeerCall(ctx, connection, method)
+		if err == nil && connection.replicaAccount != nil && strings.HasPrefix(method, peerMethodPrefix) {
+			ctx = connection.beginReplicaCall(ctx, measureHeaders(info.Header))
+		}
+		return ctx, err
 	}
 	if !connection.isAdmitted {
 		if err := l.grpcSlots.acquireSlot(connection.socket, connection.client); err != nil {
@@ -230,6 +234,9 @@ func (l *Limiter) wrapMethod(name string, handler grpc.MethodHandler) grpc.Metho
 }
 
 func (l *Limiter) limitStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	if call := getReplicaCall(stream.Context()); call != nil {
+		return handler(server, newReplicaStream(stream, call))
+	}
 	pool, isClientMethod := l.callPools[info.FullMethod]
 	if isClientMethod {
 		disableResponseCompression(stream.Context())

@@ -14,6 +14,7 @@ type MethodCheck func(ctx context.Context, method string) error
 
 // NewSharedRegistrar returns the registrar for a service between nodes that some clients or removers may also call. Their
 // unary call must pass CheckMethod before its request is read, and is then limited like a call of a client service.
+// Every service with a unary method for replicas must use it too, so that their messages are measured.
 func (l *Limiter) NewSharedRegistrar(server grpc.ServiceRegistrar) grpc.ServiceRegistrar {
 	return sharedRegistrar{limiter: l, server: server}
 }
@@ -35,6 +36,9 @@ func (r sharedRegistrar) RegisterService(description *grpc.ServiceDesc, implemen
 		shared.Methods[i].Handler = func(server any, ctx context.Context, receive func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
 			if isLimitedRole(getConnection(ctx).role) {
 				return limitedHandler(server, ctx, receive, interceptor)
+			}
+			if call := getReplicaCall(ctx); call != nil {
+				return call.serveReplicaMethod(ctx, method.Handler, server, receive, interceptor)
 			}
 			return method.Handler(server, ctx, receive, interceptor)
 		}

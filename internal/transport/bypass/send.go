@@ -75,6 +75,11 @@ func SendResponses(server any, stream grpc.ServerStream, info *grpc.StreamServer
 	return handler(server, stream)
 }
 
+// SendsResponses reports whether SendResponses sends those of the stream with ctx, which is between nodes, as bypass frames.
+func SendsResponses(ctx context.Context) bool {
+	return newSender(ctx, metadata.ValueFromIncomingContext(ctx, receiverMetadataKey)) != nil
+}
+
 type serverStream struct {
 	grpc.ServerStream
 	sender *sender

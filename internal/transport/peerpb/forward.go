@@ -11,22 +11,33 @@ import (
 // UnmarshalOwned implements rpc.OwningUnmarshaler. The generated decoder
 // alone would let a deeply nested transaction overflow the writer's stack.
 func (r *ForwardRequest) UnmarshalOwned(data []byte) error {
+	_, err := r.UnmarshalMeasured(data)
+	return err
+}
+
+// UnmarshalMeasured implements rpc.MeasuringUnmarshaler. decodedSize includes the values that the writer decodes next.
+func (r *ForwardRequest) UnmarshalMeasured(data []byte) (decodedSize int, err error) {
 	buffer := encodingBuffers.Get()
 	defer encodingBuffers.Put(buffer) // The generated decoder copies every field.
-	data, err := unpackForwardRequest(buffer, data)
-	if err != nil {
-		return err
+	if data, err = unpackForwardRequest(buffer, data); err != nil {
+		return 0, err
 	}
-	if err := wire.CheckFields(data, r); err != nil {
-		return err
+	if decodedSize, err = wire.MeasureDecoded(data, r); err != nil {
+		return 0, err
 	}
 	if err := r.UnmarshalVT(data); err != nil {
-		return err
+		return 0, err
 	}
 	if count := len(r.ClientIndexes); count > 0 && (count != len(r.Writes) || int(slices.Max(r.ClientIndexes)) >= len(r.Clients)) {
-		return fmt.Errorf("%d client indexes do not match %d writes and %d clients", count, len(r.Writes), len(r.Clients))
+		return 0, fmt.Errorf("%d client indexes do not match %d writes and %d clients", count, len(r.Writes), len(r.Clients))
 	}
-	return nil
+	valuesSize := 0
+	for _, write := range r.Writes {
+		for _, value := range write.EncodedValues {
+			valuesSize += int(value.Size)
+		}
+	}
+	return decodedSize + min(valuesSize, maxUnpackedSize), nil // The writer decodes none of a greater size.
 }
 
 // SetClients records the client of each write, and lists each distinct one once.

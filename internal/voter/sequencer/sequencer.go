@@ -100,7 +100,7 @@ func (s *Sequencer) Add(request Request, emit func(batch.Batch)) error {
 		return nil
 	}
 	if len(request.ClusterId) > 0 && string(request.ClusterId) != string(s.clusterID[:]) {
-		return fmt.Errorf("the writes are for cluster %x, but this is cluster %v", request.ClusterId, s.clusterID)
+		return fmt.Errorf("the writes are for cluster %.32x, but this is cluster %v", request.ClusterId, s.clusterID)
 	}
 	s.seedGrants(request.Sender)
 	s.seedFingerprintKey(request.Session)
