@@ -78,7 +78,7 @@ Two of three new seeds with 10,000 replicas failed the check at the end of the r
 - In the other, a replica at depth 8 was stale, and the age of the proof grew by exactly 200 ms at each level. That was the simulator's fault: its host dropped an urgent report
   that fell between two requests, which a real node does not. The first change alone left two of four seeds failing.
 
-With 60 replicas, 6 of 60 new seeds fail the bound for one fault, and 4 of 40 did before these changes. Two causes are known, and neither is repaired:
+With 60 replicas, 6 of 60 new seeds fail the bound for one fault, and 4 of 40 did before these changes. Two causes are known, and the first is repaired as [K1173](bugs/K1173-relay-stays-with-a-later-region.md):
 
 - After a voter's pause, one relay of sa-east stays with a voter that is 5 ms later, which the margins allow. A fault of the other relay then costs that and a pull: 15.2 ms, for a bound of 14.8.
 - A replica that applies batches 400 ms late stays live, and remains in the tree. In one seed a joiner took one such replica as its parent, and another as its backup parent.

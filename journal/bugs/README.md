@@ -626,3 +626,4 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1172](K1172-reserved-port-is-taken-for-udp.md): a test's reserved port is taken for UDP
 - [K1170](K1170-replicas-miss-the-notice-of-an-election.md): replicas miss the voters' stale notice in a slow election
 - [K1171](K1171-mirror-of-a-paused-node-has-no-margin.md): the mirror of a paused node has 50 ms to tell its subscribers
+- [K1173](K1173-relay-stays-with-a-later-region.md): a relay stays with the voter of a later region

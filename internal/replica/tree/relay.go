@@ -16,6 +16,7 @@ const (
 	// the earliest, or the loss of one relay would leave the region with the later voter.
 	sharedBias = 13 * time.Millisecond
 	// pairBias divides the relays between two voters of a region: the second feeds that region, and the first the others.
+	// It applies only between those two, or it would keep a relay with a later voter of another region.
 	pairBias = 4 * time.Millisecond
 	// highRateBias favors the current voter while the journal's rate is high. A voter is then late because of its
 	// subscribers, so they would all move to the same idle one, and overload it while they catch up.
@@ -191,6 +192,9 @@ func (s *Selector) selectVoterWithBias(voters []*link, incumbent *link, shared *
 		}
 		order := cmp.Compare(s.getVoterPenalty(voter, false), s.getVoterPenalty(best, best == incumbent))
 		bias := s.getBias(voter, shared) - s.getBias(best, shared)
+		if voter.peer.Region == best.peer.Region {
+			bias += s.getPairBias(voter) - s.getPairBias(best)
+		}
 		isReturn := voter.peer.Address == s.relay.usual.address || voter.peer.Region == s.self.Region && best.peer.Region != s.self.Region
 		if usesHighRateBias && best == incumbent && best != s.relay.arbiter && !isReturn {
 			bias += highRateBias
@@ -227,15 +231,19 @@ func (s *Selector) getBias(voter *link, shared *peerpb.Peer) (bias time.Duration
 	if voter.peer.Region != s.self.Region {
 		bias += remoteBias
 	}
-	pair := peerpb.FilterByRegion(s.voters, voter.peer.Region)
-	hasWriter := slices.ContainsFunc(pair, func(peer *peerpb.Peer) bool { return peer.Name == voter.WriterName })
-	if len(pair) > 1 && !hasWriter && (voter.peer.Name == pair[0].Name) == (voter.peer.Region == s.self.Region) {
-		bias += pairBias
-	}
 	if voter.peer.Address == shared.GetAddress() {
 		bias += sharedBias
 	}
 	return bias
+}
+
+func (s *Selector) getPairBias(voter *link) time.Duration {
+	pair := peerpb.FilterByRegion(s.voters, voter.peer.Region)
+	hasWriter := slices.ContainsFunc(pair, func(peer *peerpb.Peer) bool { return peer.Name == voter.WriterName })
+	if len(pair) > 1 && !hasWriter && (voter.peer.Name == pair[0].Name) == (voter.peer.Region == s.self.Region) {
+		return pairBias
+	}
+	return 0
 }
 
 // findPartner returns the link to another working relay of the region, or nil.

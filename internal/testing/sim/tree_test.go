@@ -30,6 +30,14 @@ func TestTree(t *testing.T) {
 	}
 }
 
+// K1173: in these seeds a relay of sa-east stayed with eu-west after a voter of us-west had resumed.
+func TestRelayReturnsToTheSecondVoterOfAnEarlierRegion(t *testing.T) {
+	for _, seed := range []uint64{1033, 1050} {
+		_, err := RunTree(seed, 60)
+		require.NoError(t, err)
+	}
+}
+
 func TestTreeSeedReplaysExactly(t *testing.T) {
 	first, _ := RunTree(1, 30)
 	second, _ := RunTree(1, 30)
