@@ -128,3 +128,21 @@ An independent model tester read the commits. It ran the test of K671 with and w
 | b6e2a01: the differential test completes etcd's `prev_kv` | As strict. etcd's `v3rpc/watch.go` does record the option after it has started the watch. The test adds the read that etcd would make, at the same revision, and only to etcd's events. It skips compacted revisions, where both must omit the value |
 | d0399b5: two packages run one after the other under the race detector | As strict: no test, timeout or workload changed. It fixes no known cause. A get that is never answered would also end in that timeout, and only the slowness of the other package speaks against that |
 | d3904e8: the tests of `revert` compare only an export's standard output | As strict for the records, and the exit status is still checked. An export is linearizable, so the omitted note of staleness says nothing about them |
+
+## Changes that had no second reader, and weakened checks
+A reviewer who wrote none of these tests read each one, and ran the mutations that are named here.
+
+| Change | Verdict |
+|---|---|
+| The route test ignores a count of one handshake | Holds. It would hide the leak of exactly one, but both paths of `AdmitHandshake` release the grant, and a leak in a path that each scrape takes would count more than one. By reading only |
+| The route test expects the refusal of `GetClusterState` | Weaker than it needs to be, and not repaired. The refusal follows the export of the rows, and the test skips the loads. Only a cluster of format version 3 sends the response |
+| The test of a fenced node cuts its replica off instead of stopping it | Stricter. A stopped replica leaves the roster, so the old setup checked nothing. The mutation "let a fenced node confirm an administrator's revocation" is caught |
+| K670: no outage is reported after a member detects its revert | Repaired. The outage is now reported if another voter has no fault and no broken link |
+| K472: I9 below a reverted clock | Repaired. A replica keeps the allowance for only 2 s after the last report that depends on that clock |
+| K814: one more entry for each revert | Holds. It needs a request ID and a revert of that node since the submission, and the later entry must repeat the first outcome without a mutation |
+| K349: `TestStaleNodeFailsARenewalUnlessTheLastOneWasAsSlow` | Holds for the changed behavior. It requires both the refusal and, once the disks are known to be slow, the old wait. Its mutation is caught. The testers' cases with real processes were not kept, and were not repeated |
+| K359: the date of an outage | Holds by reading. The case with the upstream's traffic cut too was not repeated |
+| A confirmation that must fail waits 3 s instead of 700 ms | It had lost the time that a short deadline leaves for the names. `service.TestFleetTimeoutLeavesTimeForTheNamesOfUnconfirmedNodes` checks that in virtual time |
+| Two packages run one after the other under the race detector | Holds: no test changed. The cause of the slow run is still unknown |
+
+`TestLargeSearchWithReverts` passes with `-large-search`: 1,058,146 and 190,737 states.

@@ -9,4 +9,4 @@
 **Not fixed.** The voter's state equals that at the snapshot, when its report was true. A replica could tell only by reaching a quorum for each report, which the tree exists to avoid.
 The error is at most the time that the clock lost, and the counter removes it. The fault model now says so.
 
-**Test.** The simulator allows that time only to a process that has received a report which depends on the reverted clock. With that change alone, the seed passes on the same commit.
+**Test.** The simulator allows that time only to a process that has received a report which depends on the reverted clock, and only while that report can count. With that change alone, the seed passes on the same commit.

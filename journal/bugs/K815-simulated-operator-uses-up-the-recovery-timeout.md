@@ -15,6 +15,11 @@
 
 With a longer timeout, as an experiment, the cluster has recovered at 66.0 s, 1.3 s after that start.
 
-**Fix.** None, since each would change the limit or the workload. The seed still fails, like the two in [K670](K670-simulator-false-alarms-after-a-revert.md).
-
 Seed 70369674178824 fails in the same way, on 9f2da214 too. The hold and the wait last until 58.6 s of its 70 s, and writes are being saved when the limit ends during the third move.
+
+**Fix.** The check counted the simulator's own hold against the cluster: no move may start until the fault that forces a quorum has ended, up to 28.5 s after the other faults.
+A series of moves now gets that time back, but only while a batch has been saved within the last 10 s. An outage of that length still fails at 60 s, and so does every seed without both a move and a hold.
+In seeds with both, a slow admission or a shorter outage has that much longer. No second reader has checked this.
+
+**Test.** `sim.TestHeldMovesExtendTheRecoveryOnlyWhileWritesAreSaved`. Later changes have altered some schedules, so the seeds were run on a066a47: these two and two of [K670](K670-simulator-false-alarms-after-a-revert.md) fail there, and pass with this change alone.
+With a writer that admits no voter after epoch 1, all of them still fail the check.

@@ -2,6 +2,7 @@ package service
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -106,15 +107,13 @@ func (s *Service) ConfirmWrite(ctx context.Context, cursor uint64, transaction *
 }
 
 func (s *Service) getFleetTimeout(ctx context.Context, requested time.Duration) time.Duration {
-	timeout := s.options.Roster.GetWaitTimeout()
 	deadline, hasDeadline := ctx.Deadline()
-	if remaining := time.Until(deadline); hasDeadline {
-		timeout = remaining - min(responseAllowance, remaining/4)
+	if !hasDeadline {
+		return cmp.Or(requested, s.options.Roster.GetWaitTimeout())
 	}
-	if requested != 0 && (!hasDeadline || requested < timeout) {
-		return requested
-	}
-	return timeout
+	remaining := time.Until(deadline)
+	timeout := remaining - min(responseAllowance, remaining/4)
+	return min(cmp.Or(requested, timeout), timeout)
 }
 
 // CheckRegionCount fails with ErrInvalid if Regions exceeds its limit.

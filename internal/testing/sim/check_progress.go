@@ -41,24 +41,31 @@ func (s *simulation) checkLastingFaults() {
 	hasLostMember := func() bool {
 		return s.result.Coverage[pathRevertDetected] > detectionCount && isInMajority(s.reverts.victim)
 	}
-	s.injectLastingFaults(majority, minority, isInMajority)
-	if !s.waitForProgress(isInMajority) && !hasLostMember() {
+	hasSpareVoter := s.injectLastingFaults(majority, minority, isInMajority)
+	if !s.waitForProgress(isInMajority) && (hasSpareVoter || !hasLostMember()) {
 		s.reportOutage()
 	}
 	s.checkRecovery()
 }
 
-func (s *simulation) injectLastingFaults(majority, minority []*machine, isInMajority func(*machine) bool) {
+// injectLastingFaults reports whether a voter of the minority stays healthy and connected, and so can replace one of the majority.
+func (s *simulation) injectLastingFaults(majority, minority []*machine, isInMajority func(*machine) bool) (hasSpareVoter bool) {
 	var faults []func()
+	var spares []*machine
 	for _, m := range minority {
+		faultCount := len(faults)
 		if s.drawChance(0.6) {
 			faults = append(faults, func() { s.toggleFault(drawElement(s.random, minorityFaults...), m) })
 		}
 		if s.drawChance(0.2) {
 			faults = append(faults, func() { s.cutPower(m) })
 		}
+		if len(faults) == faultCount && !m.hasFlippedBit {
+			spares = append(spares, m)
+		}
 	}
 	for range s.random.IntN(3) {
+		spares = nil
 		faults = append(faults, func() { s.breakLinksOutside(isInMajority) })
 	}
 	for range s.random.IntN(3) {
@@ -68,12 +75,14 @@ func (s *simulation) injectLastingFaults(majority, minority []*machine, isInMajo
 	if s.drawChance(0.4) {
 		original := drawElement(s.random, slices.Concat(majority, minority)...)
 		s.toggleFault(lastingClone, original)
+		spares = slices.DeleteFunc(spares, func(m *machine) bool { return m == original })
 		faults = append(faults, func() { s.applyFault(pauseFault, original) })
 	}
 	for _, inject := range faults {
 		s.runUntil(s.now + s.drawDuration(0, drawElement(s.random, 0, lastingFaultInterval)))
 		inject()
 	}
+	return len(spares) > 0
 }
 
 // drawMajority leaves out the voters with a flipped bit, which can lose their data at any time. Any majority spans two regions.

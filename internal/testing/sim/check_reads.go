@@ -86,6 +86,8 @@ func (p *process) checkIndex() {
 	}
 }
 
+func (p *process) dependsOnRevertedClock() bool { return p.sim.now < p.revertedProofEnd }
+
 // checkLiveness checks that a live node has applied a batch recently, and lacks only recent ones (I9).
 func (p *process) checkLiveness() {
 	s := p.sim
@@ -94,7 +96,7 @@ func (p *process) checkLiveness() {
 		lag = s.now - s.journal.publishTimes[index+1]
 	}
 	limit := staleNoticeLimit
-	if p.dependsOnRevertedClock {
+	if p.dependsOnRevertedClock() {
 		limit += s.reverts.lostClockTime
 	}
 	if max(silence, lag) > limit && p.liveness.GetState().Live {

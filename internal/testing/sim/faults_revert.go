@@ -147,7 +147,7 @@ func (s *simulation) revertMachine(m *machine, snapshot *machineSnapshot) {
 	snapshot.memory.restoreMemory()
 	if s.drawChance(0.5) {
 		p.clockOffset -= s.now - snapshot.time
-		p.dependsOnRevertedClock = true
+		p.revertedProofEnd = never
 		s.reverts.lostClockTime += s.now - snapshot.time
 	}
 	steps := p.scheduledSteps

@@ -147,7 +147,10 @@ func (s *simulation) wipeRetiredDisk(m *machine) {
 // wipeDiskThatBlocksColdStart is a step of a recovery that needs an operator. It follows only the restore of
 // a slot's former disk, and only once nothing has been saved for a long time and every other voter asks for it.
 func (s *simulation) wipeDiskThatBlocksColdStart() {
-	voters := s.listVoters()
+	// A voter that a change has yet to name reports only that.
+	voters := slices.DeleteFunc(s.listVoters(), func(m *machine) bool {
+		return m.process != nil && strings.Contains(m.process.staleReason, "has no voter slot") && !m.mayHaveRetiredDisk
+	})
 	for _, m := range voters {
 		isSilent := func(other *machine) bool {
 			request := "voter " + m.voterName + " is on a disk that was replaced"

@@ -57,8 +57,9 @@ type process struct {
 
 	// scheduledSteps, by event sequence, is kept only in seeds with RevertSeedBit.
 	scheduledSteps map[uint64]scheduledStep
-	// A process cannot measure the time that a revert has taken from its clock.
-	isReverted, dependsOnRevertedClock bool
+	isReverted     bool
+	// A process cannot measure the time that a revert has taken from a clock. revertedProofEnd is when the last proof from such a clock expires, or 0.
+	revertedProofEnd time.Duration
 }
 
 // crash is the panic value with which a disk hook ends a process in the middle of a call.

@@ -30,6 +30,11 @@ func (s *simulation) checkRecovery() {
 	startTime := s.now
 	savedBy := map[*machine]bool{}
 	timeout, isTimerExempt := recoveryTimeout, false
+	// No move can start before forcedUntil.
+	var heldDuration time.Duration
+	if s.faults.isMoving {
+		heldDuration = max(s.faults.forcedUntil-startTime, 0)
+	}
 	for unmet := "no check yet"; unmet != ""; {
 		if s.now >= startTime+timeout {
 			s.reportViolation("no progress %v after the faults ended: %s", timeout, unmet)
@@ -41,6 +46,10 @@ func (s *simulation) checkRecovery() {
 		s.runUntil(s.now + recoveryStep)
 		// A series of moves continues after the faults end, and each waits out a reservation.
 		timeout = recoveryTimeout + s.faults.reservedDuration
+		// The moves get back the time for which they were held, but an outage of the writes does not.
+		if s.now < s.journal.publishTimes[s.journal.getLast().Index]+maxWriteOutage {
+			timeout += heldDuration
+		}
 		// If moveEndTime leaves too little time for the probe writes, they begin before it.
 		isTimerExempt = s.faults.moveEndTime > startTime+timeout-s.scenario.getProbeDuration()
 		if s.faults.isMoving && (!isTimerExempt || s.now < startTime+timeout-probeWindow) {

@@ -95,9 +95,11 @@ func (h replicaHost) AttachToPeer(peer *peerpb.Peer, request *peerpb.AttachReque
 					server.children.RemoveChild(request)
 				}
 			})
-			status, isUpstreamReverted := server.buildTreeStatus(), server.dependsOnRevertedClock
+			status, isUpstreamReverted := server.buildTreeStatus(), server.dependsOnRevertedClock()
 			return func() {
-				h.dependsOnRevertedClock = h.dependsOnRevertedClock || isUpstreamReverted // The upstream's clock measures the age of its safe time.
+				if isUpstreamReverted { // The upstream's clock measures the age of its safe time.
+					h.revertedProofEnd = max(h.revertedProofEnd, h.sim.now+staleNoticeLimit)
+				}
 				h.scheduleStep(h.sim.drawDuration(tree.ReportInterval/2, tree.ReportInterval), requestReport)
 				onReport(tree.Report{NodeStatus: status, CreatedAt: sentAt})
 			}
