@@ -24,7 +24,7 @@ An edit costs about 40 µs of CPU time here, so four cores could apply 100,000/s
 - `Feed.IsBusy` covers the batches in the pipeline. The stage `apply` omits the wait for earlier batches.
 - The writer has a pipeline of 2 MiB and four messages for each stream, since every replica can have one. A forwarding node prefetches the bases of a message.
 
-**A hash and a signature fit in Prepare.** `Unpacker.decodeDelta` has each plain value in the processor's cache, and `Unpacker.DecodeThrough` the whole batch, right after `Parse`.
+**A hash fits in Prepare,** where [signatures](batch-signatures.md) later put it. `Unpacker.decodeDelta` has each plain value in the processor's cache, and `Unpacker.DecodeThrough` the whole batch, right after `Parse`.
 Both run before the batch is published, on replicas and followers. A batch with one late delta reaches that point only in Commit, so a check should use the delta batch, which has every entry and value hash.
 For large batches of whole values to be hashed in parallel, `Store.NewUnpackTask` must give them a Load too.
 

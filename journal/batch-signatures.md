@@ -1,23 +1,47 @@
 # Signatures on batches
 
 ## Problem
-The holder of a replica's key can feed its children forged batches (K29). A signature by the writer, checked before a batch is served, would stop that.
-One signature can cover many batches, but then each batch waits for the next signature.
+Hundreds of autoscaled hosts share a replica's key. Its holder could feed other replicas batches, snapshots and values that no voter had saved ([K29](bugs/K029-replica-key-forges-batches-and-names.md)).
+The [audit](unsaved-batches.md) found a plain forgery within 2 s. It never found one with the same XXH3 hashes, and those are easy to make: `batchtest.NewCollidingValues` swaps two words.
 
-## Figures
-`go test ./experiments/signatures -bench . -count 3`, with SHA-256 and Ed25519, on three cores of a busy machine. A signature takes 26 to 30 µs to make, and 62 to 86 µs to check.
-The table has the cores that one replica needs for the checks alone. No cluster was run with signatures, so the wait is the interval, not a measurement.
+Signatures were first rejected for their cost. `go test ./experiments/signatures -bench .` gave 26 to 30 µs to sign and 62 to 86 µs to verify, so 0.05 cores on each replica at 20 MB/s, and 0.13 to 0.16 at 110 MB/s.
 
-| One signature every | Added wait | 20 MB/s (20,000 writes/s of 1 KiB) | 110 MB/s (of 15 KiB, compressed) |
-|---|---|---|---|
-| 1 ms | up to 1 ms | 0.08 to 0.09 | 0.15 to 0.18 |
-| 2 ms | up to 2 ms | 0.05 | 0.13 to 0.16 |
-| 5 ms | up to 5 ms | 0.03 | 0.11 to 0.12 |
-| 20 ms | up to 20 ms | 0.02 | 0.11 |
+## Design
+Each kind of data has its own proof. They apply with TLS, from [format version 5](format-version-5.md) on.
 
-## Decision
-Not adopted. The targets are 0.2 cores for a leaf, and 5 ms at the median and 10 ms at p99 above the latency floor. The last release needs 0.40 cores, 10 ms and 24 ms.
-An interval of 2 ms would take a quarter of that CPU budget with small values, and two thirds with large ones, where the hash dominates and no interval helps.
-Snapshots and fetched values would need signatures too. The figures for small values are worth a second look once a leaf has 0.05 cores to spare.
+| Data | Proof |
+|---|---|
+| A batch, with deltas or not | A voter's Ed25519 signature of its SHA-256 hash, which covers the hash of each plain value |
+| A snapshot | The joiner asks a voter, over TLS, for the SHA-256 hash of its state at the cut |
+| A copied or fetched value | Its SHA-256 hash is in the index, which one of the two above has covered |
 
-A less trusted host gets a client's certificate, with which it can relay nothing. A replica's grant can list its `clients`, which bounds the other half of K29.
+**Signatures travel beside the batches, and are never stored.** Each voter signs a saved batch when it first sends it, so consensus, the log and the layout of a batch are unchanged.
+A replica verifies the signature before it applies the batch, keeps it in memory while it can send that batch, and passes it on.
+
+**The signing key lives in the voter's memory,** and the key of its TLS certificate endorses it. A stream carries that endorsement and the certificate once.
+A replica applies the rules of a connection to the certificate at each batch: its CA, role, expiry and revocation. So a renewal, a new voter and a restore need no history of keys.
+
+**One fallback covers every honest failure.** A parent has no signatures for the batches from before its restart, and a certificate can expire or be revoked while a child is behind.
+The child then asks a voter to sign the next 2,048 batches. If the voter no longer has them, the child takes a snapshot.
+
+**Only a live voter can waive the proofs,** by reporting a format version below 5. The replica's own format version would not do, since a forger chooses what an empty replica installs.
+
+A voter catches up only over connections to voters, and verifies no signature.
+
+## Rejected
+
+| Design | Why |
+|---|---|
+| The writer signs in the batch | Consensus builds control batches too, and a stored signature needs the history of keys through renewals, cold starts and restores |
+| The TLS key signs each batch | An RSA key needs 1 to 6 ms for each |
+| One key for all voters | A replaced voter's disk would keep it valid |
+| One signature for several batches | Each batch would wait for it. The hash of large values costs more than the signature anyway |
+| A homomorphic hash of the state in each batch, such as LtHash | It needs no voter for a join, but costs 2 KiB of hashing for each old and new record, on the writer and on each joiner. It was not timed |
+| A joiner asks a voter for the hashes of the values | That is 32 MB between regions for each join, and a round trip for each urgent read |
+
+## What remains
+- A replica's key still reads all data, withholds or delays it, and can answer the clients and mirrors that connect to its holder with anything. A backup or an agent that reads from it is such a client.
+- It can name any client within its own grants, and confirm for replicas of its name.
+- Data that a replica had before `admin upgrade` is not checked afterwards.
+- A joiner needs a voter that still has the cut. So it cannot copy from a source that is further behind than the voters' retention, nor while it reaches no voter. In the second case it could not serve anyway (I17).
+- Any valid certificate of a voter signs, also that of a removed one until it is revoked. A replica that is behind does not know the new voters, so it cannot check the membership.

@@ -9,7 +9,7 @@ present manual and the [bugs](bugs). This is a reading: the runs are in each bug
 | X2 | The outcome `unknown` | Kept. No protocol can tell a client the outcome after its last message is lost |
 | X3 | A request ID is kept for a bounded time | Kept, since memory is bounded, and a late repeat is `unknown` instead of applied. Backups now hold the IDs (K12) |
 | X4 | Refused and deleted bytes stay in the log | No read shows them. They are erased in about two minutes (K145) |
-| X5 | Batches are not signed | Open: K29 |
+| X5 | Batches are not signed | Fixed (K29) |
 | X6 | `force-quorum` can lose writes | Fixed while its two assumptions hold (K2, K6). No voter can check those |
 | X7 | A restore loses later writes and revocations | The loss is outside the fault model. Access now fails closed until a review (K12) |
 | X8 | Only 256 retired disks are kept | Fixed (K5) |

@@ -13,7 +13,7 @@ serving the made-up one. The reverse was wrong too: an honest replica exited whe
 | Compare duplicates and reports with the own journal | Free, but a region in which every replica holds the batch sees no conflict |
 | Pass a voter's hash down the tree | The relay that made up the batch can make up the hash |
 | **Each replica asks a voter** | Chosen. One probe every 0.8 s, on a connection that requires a voter's certificate. It trusts no replica |
-| Sign each batch | Prevents the batch, instead of finding it. Not built; see below |
+| Sign each batch | Prevents the batch, instead of finding it. [Added later](batch-signatures.md). The audit remains for clusters without TLS, and for faults of the replica itself |
 
 One comparison covers the whole history, at the lower of the two heads. The writer is asked last, so its load does not grow with
 the fleet. A voter that has not answered within 0.3 s is joined by the next. With the next heartbeat and a new connection at the longest
