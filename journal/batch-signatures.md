@@ -45,3 +45,16 @@ A voter catches up only over connections to voters, and verifies no signature.
 - Data that a replica had before `admin upgrade` is not checked afterwards.
 - A joiner needs a voter that still has the cut. So it cannot copy from a source that is further behind than the voters' retention, nor while it reaches no voter. In the second case it could not serve anyway (I17).
 - Any valid certificate of a voter signs, also that of a removed one until it is revoked. A replica that is behind does not know the new voters, so it cannot check the membership.
+
+## Cost
+`tidemark-bench` ran 7a364663 and 07cb6504 alternately on an idle machine with 32 cores, with TLS. The second build has both the hashes and the signatures, and still hashed on the writer's apply path.
+
+| | Before | After |
+|---|---|---|
+| `--loss=0.1 main --duration=36s`: p50 over the floor, ms | 8.6, 7.4, 7.4 | 8.6, 8.0, 8.3 |
+| Cores of a follower | 1.15, 1.01, 1.02 | 1.17, 1.09, 1.11 |
+| Cores of a replica that takes writes | 1.31, 1.20, 1.21 | 1.33, 1.30, 1.35 |
+| `main-edits --records=100000 --rate=10000 --duration=15s`: p50 over the floor, ms | 13.1, 12.4, 11.8 | 17.9, 25.4, 18.3 |
+| Cores of a replica that takes writes | 1.54, 1.59, 1.53 | 1.69, 1.56, 1.70 |
+
+The host withheld 0.2 cores from the first old run of `main`, and 0.1 from the first new one.
