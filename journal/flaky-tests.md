@@ -176,3 +176,8 @@ Behind that timeout, the test had a second failure: its request for the new meth
 - `client.TestReadConnectionIsProbedAfterAGoAway` failed 1 of 30 runs. The cause was in the fix of [K891](bugs/K891-clients-never-finish-their-handshakes.md).
 - `test.TestWriterFailoverMakesNoMirrorRefuseARead` saw three stale notices after 2.1 to 2.3 s, once. A mirror's own timer gives that notice, and left it 50 ms ([K1171](bugs/K1171-mirror-of-a-paused-node-has-no-margin.md)).
 - `node.TestStatusWarnsWhileUDPIsBlocked` failed once, because another process had the UDP port of one voter. That is fixed as [K1172](bugs/K1172-reserved-port-is-taken-for-udp.md).
+
+## Notices after a failed sync, beside a compiler
+
+Two clusters and a build of the tests shared four cores. `TestWriterSyncFailsDuringBootstrapWithEdits` saw the notices of one node after 2.4 s, and `TestWriterSyncFailsBesideMirrors` [that of one mirror](bugs/K1171-mirror-of-a-paused-node-has-no-margin.md) after 4.9 s.
+In the first, two watches of one voter got the same notice 1.1 s apart, so the delivery was late, not the decision. With one cluster on those cores, both tests had every notice within 0.4 s. Nothing was changed.

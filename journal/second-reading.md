@@ -141,7 +141,7 @@ A reviewer who wrote none of these tests read each one, and ran the mutations th
 | K472: I9 below a reverted clock | Repaired. A replica keeps the allowance for only 2 s after the last report that depends on that clock |
 | K814: one more entry for each revert | Holds. It needs a request ID and a revert of that node since the submission, and the later entry must repeat the first outcome without a mutation |
 | K349: `TestStaleNodeFailsARenewalUnlessTheLastOneWasAsSlow` | Holds for the changed behavior. It requires both the refusal and, once the disks are known to be slow, the old wait. Its mutation is caught. The testers' cases with real processes were not kept, and were not repeated |
-| K359: the date of an outage | Holds by reading. The case with the upstream's traffic cut too was not repeated |
+| K359: the date of an outage | Holds. K136's case passes with real processes, within 1.86 s. The case with the upstream's traffic cut too was not repeated |
 | A confirmation that must fail waits 3 s instead of 700 ms | It had lost the time that a short deadline leaves for the names. `service.TestFleetTimeoutLeavesTimeForTheNamesOfUnconfirmedNodes` checks that in virtual time |
 | Two packages run one after the other under the race detector | Holds: no test changed. The cause of the slow run is still unknown |
 
