@@ -22,6 +22,7 @@ func (n *Node) openStore() (err error) {
 		TrackRequests: n.identity.IsVoter,
 
 		GetSpareDiskSize: n.getSpareDiskSize,
+		GetDiskSpace:     func() (vfs.Space, error) { return vfs.GetSpace(n.settings.DataDirectory) },
 		GetCacheSize:     getCacheSize,
 		WorkerCount:      store.ComputeWorkerCount(maxprocs.GetLimit()),
 		MayHoldLastCopy:  n.identity.IsVoter,
