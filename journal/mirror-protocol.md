@@ -56,9 +56,9 @@ since a digest that followed the same changes would share their mistakes.
 
 Take two histories with the same snapshot. In one, the node grants a lease after the snapshot and is restored at once. In the other, it is never restored and grants none.
 It receives the same batches in both, so without the generation counter it sends the same report. The only safe rules are to journal each lease, which I20 forbids, or to
-wait 5 s in every confirmation. A jump of the cluster's uptime would reveal most restores, but not a short one, and would also delay confirmations after each pause. So K521 stays open.
+wait 5 s in every confirmation. A jump of the cluster's uptime would reveal most restores, but not a short one, and would also delay confirmations after each pause.
 
-That argument assumed that no other node remembers a grant. [Numbered rounds of leases](lease-rounds.md) drop that assumption.
+That argument assumed that no other node remembers a grant. [Numbered rounds of leases](lease-rounds.md) drop that assumption, and fix K521.
 
 ## Heartbeats of watches
 

@@ -63,6 +63,14 @@ The clock does not tell them apart, since a hypervisor may restore it or let it 
 | Let the client echo a nonce before the node forwards | It costs each write a round trip to the client, and etcd and HTTP clients cannot do it |
 | Pass a barrier before refusing for an ended epoch | It covers one of the three refusals. The snapshot may also precede the choice of the write's nonce, so the node would not recognize the entry |
 
+A second reader checked this argument with the [rounds of leases](lease-rounds.md) in mind.
+
+- **The journal cannot be the witness.** A lessor may stay silent until it has read the journal. A refusal for lack of a writer is due exactly when the node cannot read it. So the argument holds for every rule that forwards before the client has received a byte.
+- **The client can, so "no rule" is too strong.** The node would fix the write's nonce and give up its own grounds for a refusal, then wait until the client has received some bytes, and only then forward.
+  A node that is restored to before those bytes no longer matches the connection, so its refusal cannot arrive. One that is restored to after them forwards the same nonce, and reads the outcome in the journal.
+  The second row above overstates the obstacle, since every HTTP/2 client answers a PING, and TCP acknowledges an interim response of HTTP/1.1.
+- **It was not built.** Every write would wait for a round trip to its client, grpc-go gives a handler no PING, and a write that loses its writer in that interval would be `unknown` instead of `refused`. K490 is open for that cost, and not for lack of a design.
+
 The counter did not prevent it either (K491), because only the forwarder read it, and a call could be anywhere between the socket and the forwarder.
 Now a connection from before the restore fails at its next read or write. The second reader showed that this left two cases, which are fixed too.
 The forwarder drops a call that was read already, and the listener fails every connection until its backlog has been empty once.

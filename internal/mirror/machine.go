@@ -243,7 +243,7 @@ func (m *Machine) applyCommit(s *stream, response *api.SubscribeResponse, now ti
 		}
 		state.Records, state.Index, state.Cursor = s.committed, s.position.Index, s.position.Cursor
 		state.bounds, state.ttlClock, state.leaseError = s.bounds, s.ttlClock, errNoRenewal
-		if state.safeTime >= m.denialTime {
+		if state.safeTime >= m.denialTime && (m.options.AllowStale || now < s.leaseEnd) {
 			state.refusal = nil
 		}
 		m.hasRecords = m.hasRecords || isSnapshot
@@ -296,7 +296,7 @@ func (m *Machine) failStream(s *stream, err error, now time.Duration) {
 	m.recordFailure(s, err, now)
 }
 
-// refuseReads fails every read with err until a new stream has a commit, which after a denial must prove a later safe time.
+// refuseReads fails every read with err until a new stream has a commit, with a lease if reads need one. After a denial it must prove a later safe time.
 func (m *Machine) refuseReads(err error, now time.Duration) {
 	if isWithdrawal(err) {
 		m.denialTime = now

@@ -6,6 +6,6 @@
 
 **Cause.** The node has forgotten that it forwarded the write.
 
-**Fix.** None. The node [cannot distinguish](../reverted-voter.md#a-call-that-is-open-at-the-snapshot-k490) this from a pause. With the counter, the write is `unknown`.
+**Fix.** None. The node [cannot distinguish](../reverted-voter.md#a-call-that-is-open-at-the-snapshot-k490) this from a pause. A second reader found that a round trip to the client before each write would, but it is not built. With the counter, the write is `unknown`.
 
 **Test.** `forward.TestRevertedNodeDoesNotRefuseAWriteThatItHasForwarded`, which is expected to fail.

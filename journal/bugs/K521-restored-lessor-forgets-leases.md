@@ -6,8 +6,9 @@
 
 **Cause.** The node's list of leases is in memory, and the restored process has the same row among the lessors as the one that granted them.
 
-**Status.** Open without the hypervisor's generation counter; [the journal](../mirror-protocol.md#a-lessor-that-is-restored-with-its-memory) says why.
-[Numbered rounds that the parent acknowledges](../lease-rounds.md) failed in a model in four ways, and their repairs would slow the confirmations of every cluster with mirrors.
-With the counter, the node reports nothing about mirrors for 5.15 s.
+**Fix.** A mirror gets its first lease only after the node has written a [round](../lease-rounds.md#the-design-in-the-product) to the journal. A restored node finds a round that it has not written, and reports nothing about mirrors for 5.15 s.
+Rounds that the parent acknowledges failed in a model in four ways.
 
-**Test.** `mirroring.TestUndetectedRestoreStillCountsALaterLease` is expected to fail. `TestRestoredProcessReportsNothingUntilUnknownLeasesHaveEnded` covers the counter.
+**Cost.** The first lease of each stream waits for a commit, and a silent mirror counts for about 2 s longer.
+
+**Test.** `mirroring.TestUndetectedRestoreStillCountsALaterLease`, `mirroring.TestMirrorIsCountedBeforeItsRoundIsSaved`, `mirroring.TestSilentMirrorIsCountedForALeaseAfterItHasLeftItsRound` and `roster.TestRestoredLessorFindsEveryRoundThatItHasForgotten`.

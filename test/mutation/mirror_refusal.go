@@ -10,7 +10,7 @@ var mirrorRefusalMutations = []mutation{
 	},
 	{
 		"mirror refusal: end a denial with a node that is cut off",
-		[]edit{{mirrorMachineFile, "if state.safeTime >= m.denialTime {", "if true {"}},
+		[]edit{{mirrorMachineFile, "if state.safeTime >= m.denialTime && ", "if "}},
 		"mirror.TestDenialEndsOnlyWithALaterSafeTime",
 	},
 }

@@ -6,6 +6,7 @@ const (
 	hubFile                = "serving/mirroring/hub.go"
 	mirrorProgressFile     = "serving/mirroring/progress.go"
 	mirrorRenewalFile      = "serving/mirroring/renewal.go"
+	mirrorRoundsFile       = "serving/mirroring/rounds.go"
 	mirrorSubscriptionFile = "serving/mirroring/subscription.go"
 	movingMirrorTest       = "serving/mirroring.TestMirrorThatMovesIsCountedUntilItsLeaseEndsOrIsSurrendered"
 	randomMirrorsTest      = "serving/mirroring.TestRandomMirrorsShowSavedStatesAndKeepEveryReport"
@@ -17,19 +18,22 @@ var mirroringMutations = []mutation{
 		[]edit{{mirrorSubscriptionFile, " || s.isReleased || s.hasLease(now) {", " || s.isReleased {"}},
 		movingMirrorTest},
 	{"subscribe: count a lease without an allowance for the rates of clocks",
-		[]edit{{mirrorRenewalFile, "+duration/leaseDriftDivisor", ""}},
+		[]edit{{mirrorRoundsFile, " + roster.MaxLeaseDuration/leaseDriftDivisor", ""}},
 		movingMirrorTest},
 	{"subscribe: grant a lease that ignores the age of the safe time",
-		[]edit{{mirrorRenewalFile, "duration := roster.MaxLeaseDuration - age", "duration := roster.MaxLeaseDuration"}},
+		[]edit{{mirrorRenewalFile, "(roster.MaxLeaseDuration - age)", "(roster.MaxLeaseDuration)"}},
 		"serving/mirroring.TestLeaseCountsFromTheHeartbeatLessTheAgeOfTheSafeTime"},
 	{"subscribe: grant a lease without a row among the lessors",
-		[]edit{{mirrorRenewalFile, " && end.mayGrant", ""}},
+		[]edit{{mirrorRenewalFile, " && s.round <= end.round", ""}},
 		"serving/mirroring.TestNoLeaseWithoutARowAmongTheLessors"},
 	{"subscribe: grant a first lease before a reported step",
-		[]edit{{mirrorRenewalFile, " && (isCurrent || s.hasLease(now))", ""}},
+		[]edit{{mirrorRenewalFile, "s.round == 0 && isCurrent", "s.round == 0"}},
 		"serving/mirroring.TestSnapshotFromBeforeAReportCarriesNoLease"},
+	{"subscribe: ignore a round that the process has not written",
+		[]edit{{"replica/roster/lease_rounds.go", "isReverted = true", ""}},
+		"serving/mirroring.TestUndetectedRestoreStillCountsALaterLease"},
 	{"subscribe: take each renewal for an acknowledgement",
-		[]edit{{mirrorRenewalFile, "		if !s.hasLease(now) {", "		if s.takesLease {"}},
+		[]edit{{mirrorRenewalFile, "s.round == 0 && isCurrent", "isCurrent"}, {mirrorRoundsFile, "	if !s.hasLease(now) {", "	if s.takesLease {"}},
 		"serving/mirroring.TestRenewalIsNoAcknowledgement"},
 	{"subscribe: clear a lagging prefix with any acknowledgement",
 		[]edit{{mirrorProgressFile, "held.lastChangeIndex <= applied.index", "applied.index > 0"}},
@@ -47,7 +51,7 @@ var mirroringMutations = []mutation{
 		[]edit{{hubFile, "		s.markAllChanged(next)\n		s.dropBacklog()", "		s.dropBacklog()"}},
 		"serving/mirroring.TestSkippedBatchesCountAsChangesOfEveryPrefix"},
 	{"subscribe: report for mirrors after the restore of a memory snapshot",
-		[]edit{{hubFile, "mustReport && !hasUnknownLeases", "mustReport"}},
+		[]edit{{hubFile, "lessor.MustReport && !hasUnknownLeases", "lessor.MustReport"}},
 		"serving/mirroring.TestRestoredProcessReportsNothingUntilUnknownLeasesHaveEnded"},
 	{"subscribe: serve a mirror that is ahead of the node",
 		[]edit{{mirrorSubscriptionFile, "head.Index >= s.start.index && ", ""}},

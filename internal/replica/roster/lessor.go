@@ -2,6 +2,7 @@ package roster
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -23,6 +24,10 @@ import (
 //   - LeaseTimeout has passed since B was saved, so every valid lease rests on a safe time after that.
 //
 // The row is apart from the roster's entry, so it outlasts a restart, a removal and an eviction of its node.
+//
+// A lessor that is restored with its memory must not report without the leases that it has forgotten. So it counts a mirror
+// first, then writes a round to its row, and only then grants a lease. A restored lessor either counts that mirror, or finds
+// a round that it has not written, no later than the first batch at which the lease is valid. See journal/lease-rounds.md.
 
 const (
 	// MaxLeaseDuration outlasts a failover, and the interval of a mirror's heartbeats.
@@ -49,6 +54,19 @@ type Lessor struct {
 	generation uint64
 	owner      string
 	cached     lessorRows
+	// state is that of the latest ObserveHead.
+	state  *clusterstate.State
+	rounds leaseRounds
+}
+
+// LessorState is what a process may and must do as a lessor, from one head on.
+type LessorState struct {
+	// Round is 0, or the latest round in which the process may grant leases, with a safe time that it has read before the head.
+	Round uint64
+	// MustReport is true if confirmations wait for its reports.
+	MustReport bool
+	// IsReverted is true if the head is the first to show that the process may have granted leases which it has forgotten.
+	IsReverted bool
 }
 
 // lessorRows is what one version of the table says about one generation.
@@ -66,21 +84,31 @@ func NewLessor(member *Member, notify func()) *Lessor {
 	return &Lessor{member: member, notify: notify}
 }
 
-// ObserveHead reports whether the process may grant leases that are valid from head on, with a safe time that it has read before
-// head, and whether confirmations wait for its reports. isNeeded must be true while a lease is valid, and until the next call if one may be granted.
-func (l *Lessor) ObserveHead(head *store.Head, isNeeded bool) (mayGrant, mustReport bool) {
+// ObserveHead requires isNeeded to be true while a lease is valid, and until the next call if one may be granted.
+// requestedRound never decreases. The caller must already count every mirror that gets a lease in that round.
+func (l *Lessor) ObserveHead(head *store.Head, isNeeded bool, requestedRound uint64, now time.Duration) (state LessorState) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if l.state == nil || head.State.GetRows(clusterstate.Lessors) != l.state.GetRows(clusterstate.Lessors) {
+		state.IsReverted = l.rounds.observeRows(l.listOwnRows(head.State), Location(l.getCurrentKey()))
+	}
+	isNeeded = isNeeded || state.IsReverted
 	owner := l.member.rows.resolveRows(head).owner
 	if l.isNeeded && !isNeeded || owner != l.owner {
 		l.generation++
 	}
-	l.isNeeded, l.owner = isNeeded, owner
+	l.isNeeded, l.owner, l.state = isNeeded, owner, head.State
 	own := l.resolveRows(head)
-	if isNeeded && !own.isCurrent || !isNeeded && own.hasOwnRow {
+	if isNeeded && (requestedRound > l.rounds.savedRound || !own.isCurrent) {
+		l.rounds.beginRound(requestedRound, now)
+	}
+	if isNeeded && l.rounds.isPending() || !isNeeded && own.hasOwnRow {
 		l.notify()
 	}
-	return isNeeded && own.isCurrent, own.hasRow
+	if state.MustReport = own.hasRow; isNeeded && own.isCurrent {
+		state.Round = l.rounds.savedRound
+	}
+	return state
 }
 
 func (l *Lessor) getKeyPrefix() string { return fmt.Sprintf("%016x/", l.member.options.Entry.MemberId) }
@@ -112,10 +140,14 @@ func (l *Lessor) resolveRows(head *store.Head) lessorRows {
 	return l.cached
 }
 
-// NewUpdate returns the update that adds the row which the latest ObserveHead needs, or removes the rows that it does not need, or nil.
+// NewUpdate returns the update that writes the round which the latest ObserveHead needs, or removes the rows that it does not need, or nil.
 func (l *Lessor) NewUpdate(head *store.Head) *peerpb.StateUpdate {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	isSameRow := func(a, b Entry) bool { return a.Location == b.Location && a.RoundNonce == b.RoundNonce }
+	if l.state == nil || !slices.EqualFunc(l.listOwnRows(l.state), l.listOwnRows(head.State), isSameRow) {
+		return nil // No update may replace a round that ObserveHead has not seen.
+	}
 	change, member := newUpdate(head.State), l.member.rows.resolveRows(head)
 	switch {
 	case !l.isNeeded:
@@ -124,9 +156,11 @@ func (l *Lessor) NewUpdate(head *store.Head) *peerpb.StateUpdate {
 				change.removeEntry(clusterstate.Lessors, entry.Location)
 			}
 		}
-	case member.isRegistered && member.entry.Owner == l.owner && head.GetFeatures().HasMirrorLeases:
+	case l.rounds.isPending() && member.isRegistered && member.entry.Owner == l.owner && head.GetFeatures().HasMirrorLeases:
 		own := l.member.options.Entry
-		change.setEntry(clusterstate.Lessors, Location(l.getCurrentKey()), &peerpb.RosterEntry{MemberId: own.MemberId, Name: own.Name, Region: own.Region, Owner: l.owner})
+		change.setEntry(clusterstate.Lessors, Location(l.getCurrentKey()), &peerpb.RosterEntry{
+			MemberId: own.MemberId, Name: own.Name, Region: own.Region, Owner: l.owner, RoundNonce: l.rounds.pendingNonce,
+		})
 	}
 	if len(change.Changes) == 0 {
 		return nil

@@ -21,8 +21,7 @@ func newLessorJournal(t *testing.T) *testJournal {
 }
 
 func (j *testJournal) mayGrant(lessor *Lessor) bool {
-	mayGrant, _ := lessor.ObserveHead(j.head, true)
-	return mayGrant
+	return lessor.ObserveHead(j.head, true, 1, j.clock.GetElapsed()).Round == 1
 }
 
 func (j *testJournal) addLessor(member *Member) *Lessor {
@@ -149,7 +148,7 @@ func TestLeasesOutlastTheEntryOfTheirReplica(t *testing.T) {
 func TestRestartWithoutMirrorsDelaysNoConfirmation(t *testing.T) {
 	j := newLessorJournal(t)
 	lessor := j.addLessor(j.registerMember(j.newMember("a")))
-	lessor.ObserveHead(j.head, false)
+	lessor.ObserveHead(j.head, false, 1, j.clock.GetElapsed())
 	require.True(t, j.applyUpdate(lessor.NewUpdate(j.head)))
 	require.Nil(t, lessor.NewUpdate(j.head))
 	require.True(t, j.isComplete(j.confirmMembers(nil, j.registerMember(j.newMember("a")))))
@@ -159,7 +158,7 @@ func TestDelayedRemovalLeavesTheRowOfLaterLeases(t *testing.T) {
 	j := newLessorJournal(t)
 	member := j.registerMember(j.newMember("a"))
 	lessor := j.addLessor(member)
-	lessor.ObserveHead(j.head, false)
+	lessor.ObserveHead(j.head, false, 1, j.clock.GetElapsed())
 	delayed := lessor.NewUpdate(j.head)
 	require.False(t, j.mayGrant(lessor))
 	require.True(t, j.applyUpdate(lessor.NewUpdate(j.head)))
@@ -208,7 +207,7 @@ func TestOnlyItsOwnerSpeaksForALessor(t *testing.T) {
 	j.reportMirrors(peerpb.FormatOwner(other), member, j.head.Index)
 	require.False(t, j.isComplete(confirmation))
 
-	lessor.ObserveHead(j.head, false)
+	lessor.ObserveHead(j.head, false, 1, j.clock.GetElapsed())
 	require.NoError(t, ownership.AuthorizeUpdate(j.head.Cluster, owner, lessor.NewUpdate(j.head)))
 	require.Error(t, ownership.AuthorizeUpdate(j.head.Cluster, other, lessor.NewUpdate(j.head)))
 }
@@ -241,4 +240,54 @@ func TestProgressOfMirrorsReachesTheRecipientThroughAParent(t *testing.T) {
 	}
 	child.SetLessorPosition(&peerpb.LessorPosition{Index: 10}, 0)
 	require.Nil(t, child.TakeReport(0), "no confirmation waits for index 10")
+}
+
+// copyLessor stands for a snapshot of the process's memory.
+func copyLessor(l *Lessor) *Lessor {
+	return &Lessor{member: l.member, notify: l.notify, isNeeded: l.isNeeded, generation: l.generation, owner: l.owner, state: l.state, rounds: l.rounds}
+}
+
+func (j *testJournal) observeRound(lessor *Lessor, round uint64) LessorState {
+	j.clock.Advance(time.Millisecond)
+	return lessor.ObserveHead(j.head, true, round, j.clock.GetElapsed())
+}
+
+func (j *testJournal) saveRound(lessor *Lessor, round uint64) {
+	require.Less(j.t, j.observeRound(lessor, round).Round, round)
+	require.True(j.t, j.applyUpdate(lessor.NewUpdate(j.head)))
+	require.Equal(j.t, LessorState{Round: round, MustReport: true}, j.observeRound(lessor, round))
+}
+
+func TestRestoredLessorFindsEveryRoundThatItHasForgotten(t *testing.T) {
+	j := newLessorJournal(t)
+	lessor := j.addLessor(j.registerMember(j.newMember("a")))
+	beforeRound := copyLessor(lessor)
+	j.observeRound(lessor, 2)
+	duringRound := copyLessor(lessor)
+	previousHead := j.head
+	j.saveRound(lessor, 2)
+	require.False(t, j.observeRound(copyLessor(duringRound), 2).IsReverted, "it counts the mirrors of that round")
+
+	beforeRound.ObserveHead(previousHead, true, 2, j.clock.GetElapsed())
+	require.False(t, j.applyUpdate(beforeRound.NewUpdate(previousHead)), "its own round replaces no unknown one")
+	require.Nil(t, beforeRound.NewUpdate(j.head))
+	require.True(t, j.observeRound(beforeRound, 2).IsReverted, "the same number is another round")
+
+	j.saveRound(lessor, 3)
+	for range 2 {
+		restored := copyLessor(duringRound)
+		require.True(t, j.observeRound(restored, 2).IsReverted)
+		j.saveRound(restored, 2)
+	}
+}
+
+func TestRestoredLessorWithoutMirrorsKeepsTheRowOfForgottenLeases(t *testing.T) {
+	j := newLessorJournal(t)
+	lessor := NewLessor(j.registerMember(j.newMember("a")), func() {})
+	lessor.ObserveHead(j.head, false, 0, j.clock.GetElapsed())
+	restored := copyLessor(lessor)
+	j.saveRound(lessor, 1)
+	require.Nil(t, restored.NewUpdate(j.head))
+	require.True(t, restored.ObserveHead(j.head, false, 0, j.clock.GetElapsed()).IsReverted)
+	require.Nil(t, restored.NewUpdate(j.head))
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -20,6 +21,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/delta"
 	"github.com/dosmark/tidemark/internal/model/servingstate"
 	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/replica/roster"
 	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/store/ttlclock"
@@ -62,9 +64,13 @@ func newTestNode(t testing.TB, journal *batchtest.Journal, maxBacklogSize int) *
 
 func startTestNode(t testing.TB) *testNode { return newTestNode(t, batchtest.NewJournal(), 0) }
 
-func (n *testNode) ObserveHead(_ *store.Head, isNeeded bool) (mayGrant, mustReport bool) {
-	n.isNeeded = isNeeded
-	return n.mayGrant && isNeeded, true
+// ObserveHead saves every round in advance while mayGrant.
+func (n *testNode) ObserveHead(_ *store.Head, isNeeded bool, _ uint64, _ time.Duration) roster.LessorState {
+	state := roster.LessorState{MustReport: true}
+	if n.isNeeded = isNeeded; n.mayGrant && isNeeded {
+		state.Round = math.MaxUint64
+	}
+	return state
 }
 
 func (n *testNode) sealBatch() {

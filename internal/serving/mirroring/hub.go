@@ -47,7 +47,7 @@ var (
 
 // Lessor is implemented by *roster.Lessor.
 type Lessor interface {
-	ObserveHead(head *store.Head, isNeeded bool) (mayGrant, mustReport bool)
+	ObserveHead(head *store.Head, isNeeded bool, requestedRound uint64, now time.Duration) roster.LessorState
 }
 
 // Options holds the parts of a node that a Hub reads.
@@ -88,6 +88,7 @@ type Hub struct {
 	snapshots snapshotQueue
 	progress  progressTracker
 	drain     drain
+	rounds    roundTracker
 	// backlogSize is the size of all runs that some backlog holds.
 	backlogSize int
 	sweepTime   time.Duration
@@ -158,8 +159,10 @@ func (h *Hub) Advance() (position *peerpb.LessorPosition, isActive bool) {
 	}
 	hasUnknownLeases := now < h.unknownLeaseEndTime
 	isNeeded := h.leaseSeekerCount > 0 || now < h.lessorEndTime && !h.drain.isStarted() || hasUnknownLeases && roster.HasLessors(next.head.State)
-	var mustReport bool
-	next.mayGrant, mustReport = h.options.Lessor.ObserveHead(next.head, isNeeded)
+	lessor := h.options.Lessor.ObserveHead(next.head, isNeeded, h.rounds.takeRequestedRound(), now)
+	if next.round = lessor.Round; lessor.IsReverted {
+		h.unknownLeaseEndTime, hasUnknownLeases = now+roster.LeaseTimeout, true
+	}
 
 	previous := h.current
 	if isComplete {
@@ -169,16 +172,17 @@ func (h *Hub) Advance() (position *peerpb.LessorPosition, isActive bool) {
 	}
 	h.applyConditions(previous, next, now)
 	h.current = next
+	h.rounds.wakeSubscriptions(next.round)
 	h.startSubscriptions(now)
 	h.admitSnapshots(now)
 	h.requestMoves(now)
 	if now >= h.sweepTime {
 		h.sweepSubscriptions(now)
 	}
-	if mustReport && !hasUnknownLeases {
+	if lessor.MustReport && !hasUnknownLeases {
 		position = h.progress.getPosition(now)
 	}
-	return position, mustReport || isNeeded || hasUnknownLeases || len(h.subscriptions) > 0
+	return position, lessor.MustReport || isNeeded || hasUnknownLeases || len(h.subscriptions) > 0
 }
 
 // readBatches returns the batches after the current step through lastIndex, unless no mirror needs them or the store lacks one.

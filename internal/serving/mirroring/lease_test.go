@@ -1,7 +1,6 @@
 package mirroring
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -17,7 +16,6 @@ import (
 	"github.com/dosmark/tidemark/internal/model/lease"
 	"github.com/dosmark/tidemark/internal/replica/roster"
 	"github.com/dosmark/tidemark/internal/store"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
@@ -157,21 +155,6 @@ func TestRestoredProcessReportsNothingUntilUnknownLeasesHaveEnded(t *testing.T) 
 	n.hub.ForgetLeases()
 	require.Nil(t, n.advanceTime(roster.MaxLeaseDuration))
 	require.NotNil(t, n.advanceTime(time.Second))
-}
-
-// Without the generation counter, nothing calls ForgetLeases.
-func TestUndetectedRestoreStillCountsALaterLease(t *testing.T) {
-	n := startTestNode(t)
-	restored := NewHub(n.hub.options)
-	m := n.startMirror("")
-	n.hub = restored
-	n.putValues("key", "deny")
-	require.True(t, m.isLeased())
-	var err error
-	if len(n.listLagging()) == 0 {
-		err = errors.New("the node has confirmed a write that a leased mirror lacks")
-	}
-	knownbug.ExpectFailure(t, "K521", err, "a leased mirror lacks")
 }
 
 func TestOverflowMergesTheLatestLaggingPrefixes(t *testing.T) {

@@ -36,9 +36,7 @@ type heartbeat struct {
 	owesResponse, owesRenewal bool
 }
 
-func (s *Subscription) hasLease(now time.Duration) bool { return now < s.leaseEndTime }
-
-// grantRenewal returns the renewal for a commit at end, and counts its lease from now on.
+// grantRenewal returns the renewal for a commit at end. The first lease follows in a later renewal, once its round is saved.
 func (s *Subscription) grantRenewal(end *step, now time.Duration) *api.Renewal {
 	isCurrent := end == s.hub.current
 	s.heartbeat.owesRenewal = !isCurrent
@@ -53,14 +51,14 @@ func (s *Subscription) grantRenewal(end *step, now time.Duration) *api.Renewal {
 	if end.serving.IsLive() {
 		renewal.RenewAfterMs = countMilliseconds(s.getRenewalInterval(end, age))
 	}
-	// The node may have reported the current step without this mirror, unless it has been counting a lease of the mirror.
-	if s.takesLease && end.mayGrant && age < roster.MaxLeaseDuration && (isCurrent || s.hasLease(now)) {
-		duration := roster.MaxLeaseDuration - age
-		if !s.hasLease(now) {
-			s.recordApplied(end.getPosition()) // No read under this lease precedes its commit.
-		}
-		renewal.LeaseMs = countMilliseconds(duration)
-		s.leaseEndTime = max(s.leaseEndTime, s.heartbeat.receiveTime+duration+duration/leaseDriftDivisor)
+	if !s.takesLease || !s.isSending() || age >= roster.MaxLeaseDuration {
+		return renewal
+	}
+	if s.renewalTime = now; s.round == 0 && isCurrent {
+		s.joinRound(now)
+	}
+	if s.round != 0 && s.round <= end.round {
+		renewal.LeaseMs = countMilliseconds(roster.MaxLeaseDuration - age)
 	}
 	return renewal
 }

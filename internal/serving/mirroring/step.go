@@ -25,8 +25,9 @@ type step struct {
 	ttlClock lease.TTLTimestamp
 	downtime lease.Downtime
 	// bounds is the same pointer in consecutive steps while the staleness bounds are unchanged.
-	bounds   *roster.Settings
-	mayGrant bool
+	bounds *roster.Settings
+	// round is roster.LessorState.Round.
+	round uint64
 	// version changes with anything that a mirror must learn before its next heartbeat.
 	version uint64
 }
@@ -61,7 +62,7 @@ func haveEqualBounds(a, b *roster.Settings) bool {
 func (s *step) inheritVersion(previous *step) (hasNews bool) {
 	s.version = previous.version
 	hasNews = s.serving.StaleReason != previous.serving.StaleReason || s.getStaleCount() != previous.getStaleCount() ||
-		s.bounds != previous.bounds || s.downtime != previous.downtime || s.mayGrant != previous.mayGrant
+		s.bounds != previous.bounds || s.downtime != previous.downtime || (s.round == 0) != (previous.round == 0)
 	if hasNews {
 		s.version++
 	}

@@ -59,7 +59,10 @@ type Subscription struct {
 	committed *step
 
 	heartbeat heartbeat
-	// leaseEndTime is when every lease of the stream has ended, on any mirror's clock.
+	// round is 0 unless the mirror may get leases. renewalTime is when it last needed one.
+	round       uint64
+	renewalTime time.Duration
+	// leaseEndTime is when every lease of the stream's earlier rounds has ended, on any mirror's clock.
 	leaseEndTime time.Duration
 	progress     mirrorProgress
 	// staleCount and staleReason are what the mirror has been told.
@@ -168,7 +171,7 @@ func (s *Subscription) Receive(request *api.SubscribeRequest) {
 	now := s.hub.lock()
 	defer s.hub.unlock()
 	if request.Surrender {
-		s.leaseEndTime = 0
+		s.round, s.leaseEndTime = 0, 0
 		s.hub.notifyProgress()
 		s.end(cmp.Or(s.denial, io.EOF))
 		return
@@ -218,6 +221,7 @@ func (s *Subscription) end(err error) {
 
 // stopSending leaves needsSnapshot set for good, so that no run is added.
 func (s *Subscription) stopSending() {
+	s.leaveRound(s.hub.options.Clock.GetElapsed())
 	s.dropBacklog()
 	s.snapshot, s.audit.scan = nil, nil
 }
@@ -246,6 +250,9 @@ func (s *Subscription) checkGrants(next *step, now time.Duration) {
 }
 
 func (s *Subscription) applyTimeouts(now time.Duration) {
+	if now-s.renewalTime >= roundTimeout {
+		s.leaveRound(now)
+	}
 	switch {
 	case s.err != nil:
 		s.releaseIfUnused(now)

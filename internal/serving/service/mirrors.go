@@ -2,10 +2,12 @@ package service
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/servingstate"
 	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/replica/roster"
 	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/mirroring"
 	"github.com/dosmark/tidemark/internal/store"
@@ -28,8 +30,8 @@ const (
 // standaloneLessor is that of a node without a fleet, where no confirmation exists.
 type standaloneLessor struct{}
 
-func (standaloneLessor) ObserveHead(*store.Head, bool) (mayGrant, mustReport bool) {
-	return true, false
+func (standaloneLessor) ObserveHead(*store.Head, bool, uint64, time.Duration) roster.LessorState {
+	return roster.LessorState{Round: math.MaxUint64}
 }
 
 func (s *Service) newMirrorHub() *mirroring.Hub {

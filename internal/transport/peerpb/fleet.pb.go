@@ -52,8 +52,10 @@ type RosterEntry struct {
 	MergedCount uint64 `protobuf:"varint,14,opt,name=merged_count,json=mergedCount,proto3" json:"merged_count,omitempty"`
 	// The latest format version that the process can read, or 0 for release 0.4.0 and earlier ones.
 	MaxFormatVersion uint32 `protobuf:"varint,15,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In the row of a lessor, it identifies the latest round of leases.
+	RoundNonce    uint64 `protobuf:"fixed64,16,opt,name=round_nonce,json=roundNonce,proto3" json:"round_nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RosterEntry) Reset() {
@@ -187,6 +189,13 @@ func (x *RosterEntry) GetMergedCount() uint64 {
 func (x *RosterEntry) GetMaxFormatVersion() uint32 {
 	if x != nil {
 		return x.MaxFormatVersion
+	}
+	return 0
+}
+
+func (x *RosterEntry) GetRoundNonce() uint64 {
+	if x != nil {
+		return x.RoundNonce
 	}
 	return 0
 }
@@ -1963,7 +1972,7 @@ var File_internal_transport_peerpb_fleet_proto protoreflect.FileDescriptor
 
 const file_internal_transport_peerpb_fleet_proto_rawDesc = "" +
 	"\n" +
-	"%internal/transport/peerpb/fleet.proto\x12\x10tidemark.peer.v1\x1a'internal/transport/peerpb/command.proto\x1a'internal/transport/peerpb/forward.proto\"\x9a\x04\n" +
+	"%internal/transport/peerpb/fleet.proto\x12\x10tidemark.peer.v1\x1a'internal/transport/peerpb/command.proto\x1a'internal/transport/peerpb/forward.proto\"\xbb\x04\n" +
 	"\vRosterEntry\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1983,7 +1992,9 @@ const file_internal_transport_peerpb_fleet_proto_rawDesc = "" +
 	"is_removed\x18\f \x01(\bR\tisRemoved\x12.\n" +
 	"\x13report_uptime_nanos\x18\r \x01(\x03R\x11reportUptimeNanos\x12!\n" +
 	"\fmerged_count\x18\x0e \x01(\x04R\vmergedCount\x12,\n" +
-	"\x12max_format_version\x18\x0f \x01(\rR\x10maxFormatVersion\"U\n" +
+	"\x12max_format_version\x18\x0f \x01(\rR\x10maxFormatVersion\x12\x1f\n" +
+	"\vround_nonce\x18\x10 \x01(\x06R\n" +
+	"roundNonce\"U\n" +
 	"\vPrefixBound\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12.\n" +
 	"\x13max_staleness_nanos\x18\x02 \x01(\x03R\x11maxStalenessNanos\"[\n" +

@@ -49,6 +49,14 @@ func (m *RosterEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RoundNonce != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RoundNonce))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x81
+	}
 	if m.MaxFormatVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxFormatVersion))
 		i--
@@ -1827,6 +1835,9 @@ func (m *RosterEntry) SizeVT() (n int) {
 	if m.MaxFormatVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxFormatVersion))
 	}
+	if m.RoundNonce != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2809,6 +2820,16 @@ func (m *RosterEntry) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundNonce", wireType)
+			}
+			m.RoundNonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RoundNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
