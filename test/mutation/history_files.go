@@ -31,9 +31,24 @@ var historyFileMutations = []mutation{
 		"store/archive.TestRandomRetirementsLoseNoChangeWithinTheLimits",
 	},
 	{
-		"history: let a damaged file cover a whole one",
-		[]edit{{"model/coverage/summary.go", "containsSpan(covered, run.Span)", "containsSpan(coveredOrDamaged, run.Span)"}},
-		"store/archive.TestRandomRetirementsLoseNoChangeWithinTheLimits",
+		"history: let a damaged file cover another before their merge",
+		[]edit{{"model/coverage/summary.go", "other.Irreparable...", "other.Damaged..."}},
+		"store/archive.TestDamagedFileCoversAnotherOnlyAfterTheirMerge",
+	},
+	{
+		"history: give up the history of running voters with that of a stopped one",
+		[]edit{{"voter/consensus/retirement.go", "!hasSilentVoter || isSilent(voter)", "hasSilentVoter || true"}},
+		"voter/consensus.TestAbandonsHistoryGivesUpOnlyThatOfAStoppedVoterBesideRunningOnes",
+	},
+	{
+		"history: let the retained batches take the store's reserve",
+		[]edit{{"store/disk_reserve.go", "return s.checkExcessHistory()", "return nil"}},
+		"store.TestStoreRecoversAfterHistoryThatCannotBeTrimmedYetFillsItsDisk",
+	},
+	{
+		"history: apply batches faster than the store frees their space",
+		[]edit{{"store/disk_reserve.go", "return freeSize < reservedSize", "return freeSize < reservedSize && false"}},
+		"store.TestStoreRecoversAfterMaintenanceFallsBehind",
 	},
 	{
 		"history: compare full archives by their cursors",
