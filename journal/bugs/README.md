@@ -619,7 +619,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1033](K1033-own-writes-exceed-the-result-timeout.md): receipts let a node's own writes delay it beyond the result timeout
 - [K1034](K1034-schema-change-refuses-writes-of-a-lagging-node.md): a schema change refuses valid writes through a node that is behind
 - [K1035](K1035-lag-turns-edits-into-whole-values.md): one burst can leave a relay behind for as long as its clients edit hot keys
-- [K1074 to K1076](K1074-K1076-remaining-gaps-in-the-coverage.md): the removal of a stopped voter can lose history, or be blocked by a shared gap (open)
+- [K1074 to K1076](K1074-K1076-remaining-gaps-in-the-coverage.md): the removal of a stopped voter can lose history, or be blocked by a shared gap
+- [K1180](K1180-abandon-history-waives-every-check.md): giving up a dead voter's history also loses that of the running ones
 - [K1080, K1081](K1080-K1081-remaining-faults-of-receipts.md): edits inflate the receipt window, and a deleted schema refuses writes
 - [K1086, K1087](K1086-K1087-distant-agent-always-has-an-unknown-ttl.md): expiring keys stop a distant agent's validity and first files (open)
 - [K1054](K1054-heartbeat-timer-races-with-the-compressor.md): a call's heartbeat timer races with the choice of its compressor
