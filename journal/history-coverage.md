@@ -37,6 +37,8 @@ The extents remain only for the last two uses below, in which a voter judges the
 After every step it applies the rule to each voter, with a random set of other leaving voters and, for a stopped voter, any of its earlier reports. It compares the answer with the changes that each archive can read.
 At the end it heals the cluster, and requires that each voter may leave. It rejected the first version of this rule, in which any damaged file covered another, and an unfinished file could count as damaged.
 
+400 seeds pass (`-retirement-seeds`). On real processes, `rotate_voters.py` kept all 34,928 saved changes, and the turnover by `bytes` and by `duration` blocked no step, in one run each.
+
 ### Uses
 
 The rule has four uses:

@@ -1,11 +1,10 @@
 #!/usr/bin/env python3
-"""Lets a paused voter catch up on more overwrites than its disk holds, and checks that it becomes ready (K1073).
+"""Overwrites keys faster than one voter's small disk can trim them, and checks that it becomes ready afterwards (K1073).
 
 It exits with 1 on a failure. It mounts a tmpfs, so run it as root under `unshare --mount`. It uses 16 ports from --base-port.
 """
 
 import argparse
-import signal
 import subprocess
 import sys
 import tempfile
@@ -15,8 +14,8 @@ from pathlib import Path
 from rotate_voters import OLD_VOTERS, Load, log_event, wait_until
 from unequal_archives import MIB, UnequalCluster, becomes_true
 
-DISK_MIB = 300
-WRITTEN_MIB = 600
+DISK_MIB = 130
+WRITTEN_MIB = 400
 VALUE_SIZE = 400_000
 
 
@@ -30,15 +29,12 @@ def check_recovery(cluster: UnequalCluster) -> bool:
         subprocess.run([cluster.binary, "init", "--config", path], check=True, capture_output=True)
         cluster.start_voter(name)
     wait_until("the cluster is ready", lambda: all(map(cluster.is_ready, OLD_VOTERS)))
-    cluster.processes[slow_name].send_signal(signal.SIGSTOP)
     load = Load(cluster, value_sizes=range(VALUE_SIZE, VALUE_SIZE + 1))
     load.endpoints = other_names
     for thread in load.threads:
         thread.start()
     wait_until("the overwrites are saved", lambda: len(load.saved) * VALUE_SIZE > WRITTEN_MIB * MIB)
     load.is_stopped = True
-    log_event(f"resuming {slow_name}")
-    cluster.processes[slow_name].send_signal(signal.SIGCONT)
     time.sleep(15)
     is_ready = becomes_true(lambda: cluster.is_ready(slow_name) and cluster.run_command(slow_name, "verify") == 0, 40)
     log_event(f"ready: {is_ready}; {cluster.send_request(slow_name, 'GET', '/readyz?strict')[1].decode().strip()}")

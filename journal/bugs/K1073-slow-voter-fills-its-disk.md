@@ -25,4 +25,6 @@ The store removes a file only after a new checkpoint is durable, and `Maintain` 
 
 **Cost.** One `statfs` for each segment. A node with less than the reserve free delays batches for each compaction and checkpoint, which can make a writer hand over.
 
-**Test.** `store.TestStoreRecoversAfterMaintenanceFallsBehind` and `store.TestStoreRecoversAfterHistoryThatCannotBeTrimmedYetFillsItsDisk`. The run at the full size was not repeated.
+**Test.** `store.TestStoreRecoversAfterMaintenanceFallsBehind` and `store.TestStoreRecoversAfterHistoryThatCannotBeTrimmedYetFillsItsDisk`.
+On real processes, `experiments/history-rotation/slow_voter_disk.py` overwrites 400 MiB beside a voter with a disk of 130 MiB. In one run each, that voter stayed unready without the reserve, and was ready with it.
+A voter that was only paused during the overwrites recovered either way. The run at the full size was not repeated.
