@@ -58,3 +58,20 @@ A voter catches up only over connections to voters, and verifies no signature.
 | Cores of a replica that takes writes | 1.54, 1.59, 1.53 | 1.69, 1.56, 1.70 |
 
 The host withheld 0.2 cores from the first old run of `main`, and 0.1 from the first new one.
+
+65853848 hashes beside the writer's log. It alternated with the previous release, bde1430, so these figures include every other fix since then.
+
+| | bde1430 | 65853848 |
+|---|---|---|
+| Cores that the host withheld, in `main`; in `main-edits` | 1.0, 0.1, 0.0; 4.1, 0.0, 0.0 | 1.5, 0.0, 0.0; 0.5, 0.0, 0.0 |
+| `main`, 36 s: the worst replica's p50 over the floor, ms | 11.2, 8.1, 7.8 | 11.8, 9.1, 9.2 |
+| Its p99 | 33.9, 16.1, 14.1 | 33.5, 17.8, 17.0 |
+| The slowest join serves, s | 1.16, 0.73, 0.73 | 1.75, 1.72, 1.69 |
+| It is complete, s | 4.7, 3.2, 3.1 | 4.8, 4.4, 4.4 |
+| Cores of the writer | 2.02, 1.90, 1.92 | 2.06, 2.02, 2.06 |
+| `main-edits` at 8,000/s: p50, ms | 15.2, 9.4, 26.4 | 14.8, 11.4, 12.2 |
+| p99 | 573, 19.3, 3,260 | 36.9, 27.9, 27.8 |
+| Refused writes | 0, 0, 17,405 | 0, 0, 0 |
+
+So the main job pays about 1 ms at the median, 2 to 3 ms at p99, and 0.1 cores on each node. A join serves 0.4 to 1 s later, most in a region without voters:
+it needs four round trips to a voter, which start only with the first chunk, and then that voter's scan. The full size has not run with signatures.

@@ -146,3 +146,13 @@ A reviewer who wrote none of these tests read each one, and ran the mutations th
 | Two packages run one after the other under the race detector | Holds: no test changed. The cause of the slow run is still unknown |
 
 `TestLargeSearchWithReverts` passes with `-large-search`: 1,058,146 and 190,737 states.
+
+## The repeated fault and the held moves
+A model that wrote none of these changes read them, and ran nothing.
+
+| Change | Verdict |
+|---|---|
+| c1fa35ce: seven tests repeat their fault if the writer had handed over before it | As strict. Each still needs one unplanned failover, and its bound counts from that fault. A writer that called every failover planned would fail after five attempts, but one that did so rarely would not |
+| d509a0f9: `hasLostWriter` | Holds. It can only add a stale mark, and the first applied batch of the new or a later epoch ends that |
+| cc291b62: the simulator's operator ignores a voter without a slot | Holds. Such a voter asks for nothing, so it cannot agree to the wipe |
+| cc291b62: held moves extend the recovery | Looser by up to 28.5 s, and accepted: the simulator itself forbids a move for that time, and writes must be saved throughout. A slow admission in those seeds can hide in it |

@@ -19,7 +19,7 @@ Seed 70369674178824 fails in the same way, on 9f2da214 too. The hold and the wai
 
 **Fix.** The check counted the simulator's own hold against the cluster: no move may start until the fault that forces a quorum has ended, up to 28.5 s after the other faults.
 A series of moves now gets that time back, but only while a batch has been saved within the last 10 s. An outage of that length still fails at 60 s, and so does every seed without both a move and a hold.
-In seeds with both, a slow admission or a shorter outage has that much longer. No second reader has checked this.
+In seeds with both, a slow admission or a shorter outage has that much longer. It had a [second reader](../second-reading.md#the-repeated-fault-and-the-held-moves).
 
 **Test.** `sim.TestHeldMovesExtendTheRecoveryOnlyWhileWritesAreSaved`. Later changes have altered some schedules, so the seeds were run on a066a47: these two and two of [K670](K670-simulator-false-alarms-after-a-revert.md) fail there, and pass with this change alone.
 With a writer that admits no voter after epoch 1, all of them still fail the check.
