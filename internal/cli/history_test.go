@@ -52,6 +52,8 @@ func TestHistoryPrintsChangesNewestFirstUntilTheyArePurged(t *testing.T) {
 		require.Equal(t, expected, listCursors(commandLine), commandLine)
 	}
 	require.Regexp(t, "^5\tTIME\t(test|-)\tput\tb\tunrelated\n$", maskTimes(shell.runCommand("history b", "", exitSuccess)))
+	shownTime := strings.Fields(shell.runCommand("history b", "", exitSuccess))[1]
+	require.Equal(t, "5", listCursors("history b --since "+shownTime+" --until "+shownTime), "K1140")
 	require.Contains(t, shell.runCommand("history a --since yesterday", "", exitUsage), "--since")
 	require.Contains(t, shell.runCommand("history a --to-cursor 0", "", exitUsage), "--to-cursor is 0")
 

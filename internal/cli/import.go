@@ -121,11 +121,7 @@ func writePlan(command *cobra.Command, flags *clientFlags, c *client.Client, pla
 	progress := newProgressLine(command.ErrOrStderr(), "importing", plan.RecordCount)
 	result, err := plan.Write(command.Context(), input, c, flags.timeout, progress.showCount)
 	progress.eraseText()
-	report := newWriteReport(result.Cursor, err)
-	report.RequestID, report.RetryAfterCursor = "", 0
-	if report.exitStatus == exitRefused && result.RecordCount > 0 {
-		report.Outcome, report.exitStatus = "partial", exitFailure
-	}
+	report := newPartsReport(result.Cursor, result.RecordCount, err)
 	if err != nil && !plan.IsAtomic {
 		err = fmt.Errorf("import stopped after saving %d of %s; run it again: %w", result.RecordCount, formatRecordCount(plan.RecordCount), err)
 	}

@@ -218,11 +218,14 @@ type planReport struct {
 func (f *planFlags) reportPlan(command *cobra.Command, plan changeset.Plan, result planResult, err error) error {
 	report := planReport{BaseCursor: plan.Base.Cursor, DeleteCount: plan.CountDeletes(), SavedCount: result.changeCount, InParts: result.isInParts}
 	report.PutCount = len(plan.Changes) - report.DeleteCount
+	if _, isWriteError := errors.AsType[*client.WriteError](err); err != nil && !isWriteError && result.confirmation == nil {
+		return explainPlanFailure(report, err)
+	}
 	if f.isJSON() {
 		return printPlanJSON(command, report, result, err)
 	}
 	if err != nil && result.confirmation == nil {
-		return newWriteReport(0, err).toExitError(explainPlanFailure(report, err))
+		return newPartsReport(0, report.SavedCount, err).toExitError(explainPlanFailure(report, err))
 	}
 	output := command.OutOrStdout()
 	if len(plan.Changes) == 0 {
@@ -248,12 +251,21 @@ func printPlanJSON(command *cobra.Command, report planReport, result planResult,
 			planReport
 		}{newConfirmationReport("saved", *result.confirmation), report}))
 	}
-	write := newWriteReport(result.cursor, err)
-	write.RequestID, write.RetryAfterCursor = "", 0 // A repeat of the command submits other transactions.
+	write := newPartsReport(result.cursor, report.SavedCount, err)
 	return errors.Join(write.toExitError(nil), jsonl.WriteLine(command.OutOrStdout(), struct {
 		writeReport
 		planReport
 	}{write, report}))
+}
+
+// newPartsReport is newWriteReport for a command that may send several writes, and has saved savedCount changes.
+func newPartsReport(cursor uint64, savedCount int, err error) writeReport {
+	report := newWriteReport(cursor, err)
+	report.RequestID, report.RetryAfterCursor = "", 0 // A repeat of the command submits other transactions.
+	if report.exitStatus == exitRefused && savedCount > 0 {
+		report.Outcome, report.exitStatus = "partial", exitFailure
+	}
+	return report
 }
 
 func explainPlanFailure(report planReport, err error) error {

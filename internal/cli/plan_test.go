@@ -57,6 +57,41 @@ func TestPlanOverwritesNoConcurrentEdit(t *testing.T) {
 	checkDelayedPartOfEarlierRun(t, shell)
 	checkEditBesideIgnoredKeys(t, shell)
 	checkCreationOfIgnoredKeys(t, shell)
+	checkRefusalOfALaterPart(t, shell)
+	checkFailureOfTheSecondComparison(t, shell)
+}
+
+// K1142.
+func checkRefusalOfALaterPart(t *testing.T, shell testShell) {
+	for _, format := range []string{"text", "json"} {
+		prefix := "partial-" + format + "/"
+		output, err := runOutdatedPlan(shell, prefix, kv.MaxPushOperationCount+1, "--in-parts -o "+format, func() {
+			shell.runCommand(fmt.Sprintf("put %s%05d edit", prefix, kv.MaxPushOperationCount), "", exitSuccess)
+		})
+		var failure exitError
+		require.ErrorAs(t, err, &failure)
+		require.Equal(t, exitFailure, failure.status)
+		require.Equal(t, format == "json", strings.Contains(output, `"outcome":"partial"`))
+	}
+}
+
+// K1235.
+func checkFailureOfTheSecondComparison(t *testing.T, shell testShell) {
+	shell.runCommand("put unread/other edit", "", exitSuccess)
+	for _, format := range []string{"text", "json"} {
+		command, output := &cobra.Command{}, new(strings.Builder)
+		command.SetContext(t.Context())
+		command.SetOut(output)
+		flags := addPlanFlags(command)
+		require.NoError(t, command.ParseFlags(shell.buildArguments("apply -o " + format)[1:]))
+		plan := changeset.Plan{
+			Base: client.PrefixState{Prefix: "unread/", Cursor: 1}, GuardsPrefix: true,
+			Changes:   []changeset.Change{{Operation: client.NewPermanentPut("unread/a", nil)}},
+			PlanAgain: func() (changeset.Plan, error) { return changeset.Plan{}, os.ErrDeadlineExceeded },
+		}
+		require.ErrorIs(t, flags.runWithClient(func(c *client.Client) error { return flags.runPlan(command, c, plan, nil) }), os.ErrDeadlineExceeded)
+		require.Empty(t, output.String())
+	}
 }
 
 // K1065. An ignored key is created after every comparison.
@@ -136,7 +171,11 @@ func checkConflictingEdit(t *testing.T, shell testShell) {
 		prefix := fmt.Sprint(changeCount, "/")
 		_, err := runOutdatedPlan(shell, prefix, changeCount, "--in-parts", func() { shell.runCommand("put "+prefix+"00007 edit", "", exitSuccess) })
 		require.ErrorContains(t, err, `another write has changed "`+prefix+`00007"`)
-		require.Equal(t, exitRefused, err.(exitError).status) //nolint:errorlint // The command returns it unwrapped.
+		expectedStatus := exitRefused
+		if !strings.Contains(shell.runCommand("list --linearizable "+prefix, "", exitSuccess), "\n1 record at") {
+			expectedStatus = exitFailure
+		}
+		require.Equal(t, expectedStatus, err.(exitError).status) //nolint:errorlint // The command returns it unwrapped.
 		require.Contains(t, shell.runCommand("get --linearizable "+prefix+"00007", "", exitSuccess), "edit\n")
 		if changeCount <= kv.MaxPushOperationCount {
 			require.Contains(t, shell.runCommand("list --linearizable "+prefix, "", exitSuccess), "\n1 record at")

@@ -122,7 +122,7 @@ func printEventText(output io.Writer, event client.Event) error {
 
 // printAuthoredEventText prints "-" for an empty author.
 func printAuthoredEventText(output io.Writer, event client.Event) error {
-	const timeLayout = "2006-01-02T15:04:05.000Z07:00"
+	const timeLayout = "2006-01-02T15:04:05.000000000Z07:00" // A rounded time would precede its change in --until and --to-time.
 	_, err := fmt.Fprintf(output, "%d\t%s\t%s\t%s\n", event.Cursor, event.Time.Format(timeLayout), quoteUnprintable(cmp.Or(event.Author, "-")), describeChange(event))
 	return err
 }

@@ -42,6 +42,9 @@ func (o DiskOptions) getLogOptions() wal.Options {
 type Disk struct {
 	log   *wal.Log
 	store *store.Store
+	// state and watermark are in the header of every frame.
+	state     consensus.State
+	watermark batch.Position
 	// loggedVersion and syncedVersion are the highest format versions in the log since OpenDisk and in the store's files.
 	loggedVersion, syncedVersion uint32
 	// upgradeIndex is the index of the log's first batch above syncedVersion, while loggedVersion exceeds that.
@@ -52,7 +55,7 @@ type Disk struct {
 // no data. It accepts a voter that was started blank and has seen no election.
 // It does not use options.Store.
 func FormatDisk(options DiskOptions) error {
-	formatErr := wal.Format(options.getLogOptions(), encodeState(consensus.State{}))
+	formatErr := wal.Format(options.getLogOptions(), encodeState(consensus.State{}, batch.Position{}))
 	if !errors.Is(formatErr, wal.ErrFormatted) {
 		return formatErr
 	}
@@ -61,7 +64,7 @@ func FormatDisk(options DiskOptions) error {
 		return err
 	}
 	if recovered.State == (consensus.State{LostData: true, Incarnation: recovered.State.Incarnation}) && recovered.Base.Index == 0 && len(recovered.Batches) == 0 {
-		formatErr = log.SaveState(encodeState(consensus.State{}))
+		formatErr = log.SaveState(encodeState(consensus.State{}, batch.Position{}))
 	}
 	return errors.Join(formatErr, log.Close())
 }
@@ -80,10 +83,10 @@ func OpenDisk(options DiskOptions) (*Disk, consensus.Recovered, error) {
 	if err != nil {
 		return nil, consensus.Recovered{}, err
 	}
-	if err := log.SaveState(encodeState(recovered.State)); err != nil {
+	if err := log.SaveState(encodeState(recovered.State, recovered.Watermark)); err != nil {
 		return nil, consensus.Recovered{}, errors.Join(err, log.Close())
 	}
-	disk := &Disk{log: log, store: options.Store, syncedVersion: syncedVersion}
+	disk := &Disk{log: log, store: options.Store, state: recovered.State, watermark: recovered.Watermark, syncedVersion: syncedVersion}
 	if err := disk.updateFormatVersion(recovered.Batches); err != nil {
 		return nil, consensus.Recovered{}, errors.Join(err, log.Close())
 	}
@@ -133,15 +136,16 @@ func InspectDisk(options DiskOptions) consensus.Recovered {
 }
 
 func decodeRecovered(recovered wal.Recovered) consensus.Recovered {
-	state, isValid := decodeState(recovered.State)
+	state, watermark, isValid := decodeState(recovered.State)
 	state.LostData = state.LostData || !isValid || recovered.Blank || recovered.Damaged
-	return consensus.Recovered{Disk: recovered.Disk, State: state, Base: recovered.Base, Batches: recovered.Batches}
+	return consensus.Recovered{Disk: recovered.Disk, State: state, Base: recovered.Base, Batches: recovered.Batches, Watermark: watermark}
 }
 
 // Execute carries out task. After an error the Disk must be closed.
 func (d *Disk) Execute(task *consensus.DiskTask) error {
 	if task.State != nil {
-		if err := d.log.SaveState(encodeState(*task.State)); err != nil {
+		d.state = *task.State
+		if err := d.log.SaveState(encodeState(d.state, d.watermark)); err != nil {
 			return err
 		}
 	}
@@ -167,6 +171,12 @@ func (d *Disk) Execute(task *consensus.DiskTask) error {
 	if err := d.updateFormatVersion(task.Batches); err != nil {
 		return err
 	}
+	if task.Watermark.Index > d.watermark.Index {
+		d.watermark = task.Watermark
+		if err := d.log.StageState(encodeState(d.state, d.watermark)); err != nil {
+			return err
+		}
+	}
 	if len(task.Batches) == 0 && d.log.GetConfirmed() == d.log.GetSynced() {
 		return nil // An earlier step has written the confirm record.
 	}
@@ -185,8 +195,8 @@ const (
 )
 
 // encodeState returns the epoch (8 bytes), the vote (16), the flags (1), the incarnation (16), which release 0.1.0
-// neither writes nor reads, and the admission proof if there is one, which any reader may ignore.
-func encodeState(state consensus.State) []byte {
+// neither writes nor reads, and then the admission proof and watermark, up to the last that is not zero. Any reader may ignore those two.
+func encodeState(state consensus.State, watermark batch.Position) []byte {
 	var flags byte
 	if state.LostData {
 		flags |= flagLostData
@@ -195,13 +205,16 @@ func encodeState(state consensus.State) []byte {
 		flags |= flagRetired
 	}
 	data := slices.Concat(binary.LittleEndian.AppendUint64(nil, state.Epoch), state.Vote[:], []byte{flags}, state.Incarnation[:])
-	if state.AdmissionProof.Index == 0 {
-		return data
+	if state.AdmissionProof.Index != 0 || watermark.Index != 0 {
+		data = batch.AppendPosition(data, state.AdmissionProof)
 	}
-	return batch.AppendPosition(data, state.AdmissionProof)
+	if watermark.Index != 0 {
+		data = batch.AppendPosition(data, watermark)
+	}
+	return data
 }
 
-func decodeState(data []byte) (state consensus.State, isValid bool) {
+func decodeState(data []byte) (state consensus.State, watermark batch.Position, isValid bool) {
 	decoder := wire.NewDecoder(data, 0)
 	state.Epoch = decoder.ReadUint64()
 	copy(state.Vote[:], decoder.ReadBytes(uint64(idSize)))
@@ -210,5 +223,5 @@ func decodeState(data []byte) (state consensus.State, isValid bool) {
 	isValid = decoder.GetError() == nil
 	copy(state.Incarnation[:], decoder.ReadBytes(uint64(idSize)))
 	state.AdmissionProof = batch.ReadPosition(&decoder)
-	return state, isValid
+	return state, batch.ReadPosition(&decoder), isValid
 }

@@ -63,11 +63,15 @@ func TestAdmissionProofOnlyExtendsTheEncodedState(t *testing.T) {
 	withoutProof := consensus.State{Epoch: 3, Vote: batch.Incarnation{1}, Incarnation: batch.Incarnation{2}}
 	withProof := withoutProof
 	withProof.AdmissionProof = batch.Position{Epoch: 3, Index: 4, Cursor: 5, Digest: 6, Hash: batch.Hash{7}}
-	require.Equal(t, encodeState(withoutProof), encodeState(withProof)[:sizeWithoutProof])
 	for _, state := range []consensus.State{withoutProof, withProof} {
-		decoded, isValid := decodeState(encodeState(state))
-		require.True(t, isValid)
-		require.Equal(t, state, decoded)
+		for _, watermark := range []batch.Position{{}, {Epoch: 3, Index: 8, Cursor: 9, Digest: 10, Hash: batch.Hash{11}}} {
+			encoded := encodeState(state, watermark)
+			require.Equal(t, encodeState(withoutProof, batch.Position{}), encoded[:sizeWithoutProof])
+			decoded, decodedWatermark, isValid := decodeState(encoded)
+			require.True(t, isValid)
+			require.Equal(t, state, decoded)
+			require.Equal(t, watermark, decodedWatermark)
+		}
 	}
 }
 

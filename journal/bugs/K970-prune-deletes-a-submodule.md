@@ -11,3 +11,5 @@
 **Review.** A tester lost the keys in a tree from `git archive`, and after a failed `git submodule update`. Every ancestor's `.gitmodules` now counts, and a directory with only `.git` is empty.
 
 **Test.** `filetree.TestListRefusesASubmoduleThatIsNotCheckedOut`.
+
+**Second fix.** A tester read that an ignored file, such as `.DS_Store`, made the directory count as checked out. The check now disregards ignored files, so it also refuses a submodule that has no others.

@@ -111,12 +111,12 @@ var lostDataMutations = []mutation{
 	},
 	{
 		"lost data: ignore the admission proof in recovery",
-		[]edit{{"voter/consensus/log.go", "savedIndex = max(savedIndex, admissionProof.Index)", ""}},
+		[]edit{{"voter/consensus/log.go", "savedIndex = max(savedIndex, saved.Index)", ""}},
 		"voter/consensus.TestExcludedVoterCountsInAColdStartOnceItIsAdmitted",
 	},
 	{
 		"lost data: compare only the index of the admission proof",
-		[]edit{{"voter/consensus/log.go", "l.containsPosition(admissionProof)", "admissionProof.Index <= l.getLastIndex()"}},
+		[]edit{{"voter/consensus/log.go", "l.containsPosition(saved)", "saved.Index <= l.getLastIndex()"}},
 		"voter/consensus.TestAdmissionProofSavesNoOtherBatchAtItsIndex",
 	},
 	{

@@ -87,7 +87,7 @@ var ttlMutations = []mutation{
 	},
 	{
 		"ttl: count an outage of up to 30 s twice",
-		[]edit{{estimatorFile, "maxEarlyExpiry = lease.Second", "maxEarlyExpiry = 30 * lease.Second"}},
+		[]edit{{estimatorFile, "maxEarlyExpiry = lease.MaxEarlyExpiry", "maxEarlyExpiry = 30 * lease.Second"}},
 		"store/ttlclock.TestKeyThatFollowsAnOutageIsNeverEndedEarly",
 	},
 	{

@@ -84,4 +84,7 @@ func TestListRefusesASubmoduleThatIsNotCheckedOut(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(checkout, "policies/team a/.git"), nil, 0o600))
 	_, err = List(t.Context(), checkout+"/policies", Filter{})
 	require.ErrorContains(t, err, "is not checked out", "after a failed update")
+	require.NoError(t, os.WriteFile(filepath.Join(checkout, "policies/team a/.DS_Store"), nil, 0o600))
+	_, err = List(t.Context(), checkout+"/policies", Filter{})
+	require.ErrorContains(t, err, "is not checked out", "with an ignored file")
 }

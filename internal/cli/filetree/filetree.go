@@ -117,8 +117,10 @@ func (l *lister) addDirectory(keyPrefix string, ancestors []string) error {
 	if err != nil {
 		return err
 	}
-	if len(entries) == 0 || len(entries) == 1 && entries[0].Name() == gitDirectory {
-		return checkSubmodule(directory)
+	if !slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return entry.Name() != gitDirectory && !l.filter.IsIgnored(entry.Name()) }) {
+		if err := checkSubmodule(directory); err != nil {
+			return err
+		}
 	}
 	if directory != filepath.Join(l.root, keyPrefix) {
 		l.linkedEntryCount += len(entries)

@@ -36,6 +36,9 @@ func IsTTLDeadline(id int64) bool {
 	return FirstTTLDeadlineID <= id && id <= EncodeTTLDeadline(EndOfTime)
 }
 
+// MaxEarlyExpiry bounds the time before its deadline at which a node or a mirror may hide a key.
+const MaxEarlyExpiry = Second
+
 // HasExpired reports whether id is a TTL deadline that has passed when the TTL clock reads now.
 func HasExpired(id int64, now Milliseconds) bool {
 	return FirstTTLDeadlineID <= id && id <= EncodeTTLDeadline(now)

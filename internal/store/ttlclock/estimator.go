@@ -26,7 +26,7 @@ const (
 	// driftDivisor allows for a local clock that is 0.1% slower than the writer's. NTP slews each by at most 0.05%.
 	driftDivisor = 1000
 	// maxEarlyExpiry is how far the bounds may differ for the upper one to end a key. It exceeds a round trip to the writer.
-	maxEarlyExpiry = lease.Second
+	maxEarlyExpiry = lease.MaxEarlyExpiry
 	// roundingMargin exceeds what a mirror's bounds can lose of their distance, when they are moved to other times.
 	roundingMargin = lease.Second / 100
 )

@@ -18,6 +18,8 @@ type DiskTask struct {
 	TruncateAfter *uint64
 	// TrimThrough is the last index that the log may forget.
 	TrimThrough uint64
+	// Watermark is zero, or a saved batch that this task confirms or follows. It needs no write of its own.
+	Watermark batch.Position
 	// Batches are synced. They stay unconfirmed until the next task, so that
 	// recovery does not take damage to an acknowledged batch for a torn write.
 	Batches []batch.Batch
@@ -96,6 +98,7 @@ func (d *diskTracker) startTask(log *memoryLog, state State, now time.Duration) 
 	task.Batches = log.getBatches(d.confirmedAfter, d.submitted)
 	d.transferDuration = time.Duration(log.getSize(d.confirmedAfter, d.submitted)) * time.Second / minDiskRate
 	task.TrimThrough = min(d.trimIndex, d.confirmedAfter)
+	task.Watermark, _ = log.getPosition(min(log.watermark.Index, d.confirmedAfter))
 	task.IsShipped = d.authored <= d.confirmedAfter
 	d.next, d.isProbeDue = DiskTask{}, false
 	d.outstanding, d.startTime, d.syncedAfter = &task, now, d.submitted

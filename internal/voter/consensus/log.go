@@ -190,12 +190,14 @@ func (l *memoryLog) advanceWatermark(index uint64) {
 	}
 }
 
-// recoverWatermark raises the watermark, which a reboot takes back to the store's last sync, over the membership records that the
-// disk proves saved. One proof is admissionProof. The other is an epoch's second batch, which a writer seals only once the first is saved.
-func (l *memoryLog) recoverWatermark(admissionProof batch.Position) {
+// recoverWatermark raises the watermark, which a reboot takes back to the store's last sync, over the batches that the disk proves
+// saved. One proof is each of savedPositions. The other is an epoch's second batch, which a writer seals only once the first is saved.
+func (l *memoryLog) recoverWatermark(savedPositions ...batch.Position) {
 	savedIndex := l.watermark.Index
-	if l.containsPosition(admissionProof) {
-		savedIndex = max(savedIndex, admissionProof.Index)
+	for _, saved := range savedPositions {
+		if l.containsPosition(saved) {
+			savedIndex = max(savedIndex, saved.Index)
+		}
 	}
 	for _, record := range l.records[1:] {
 		if next, found := l.getPosition(record.index + 1); found && record.EpochCause != nil && next.Epoch == l.getBatch(record.index).GetEpoch() {

@@ -79,7 +79,7 @@ func New(options Options) *StateMachine {
 	} else {
 		m.state.Incarnation = options.Incarnation
 	}
-	m.log.recoverWatermark(m.state.AdmissionProof)
+	m.log.recoverWatermark(m.state.AdmissionProof, options.Recovered.Watermark)
 	m.peers.updateMembers()
 	m.updateOwnReport()
 	return m

@@ -175,6 +175,8 @@ type Recovered struct {
 	State   State
 	Base    batch.Position
 	Batches []batch.Batch
+	// Watermark is the last DiskTask.Watermark that was written. It is zero in the log of an earlier release.
+	Watermark batch.Position
 }
 
 // Head describes the store, which holds only saved batches.

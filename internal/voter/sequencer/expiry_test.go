@@ -109,6 +109,23 @@ func TestKeyCountLeavesOutExpiredKeysAndDependsOnSuspendedOnes(t *testing.T) {
 	require.Equal(t, batch.OutcomeUnreadable, runCondition(2, (*testWriter).restartWithoutSample))
 }
 
+func TestKeyThatAReaderHidesEarlyDoesNotOffsetADelete(t *testing.T) {
+	runCondition := func(ttl time.Duration, keyCount uint64, deletesMember bool) batch.Outcome {
+		writer := startTTLWriter(t, ttl)
+		writer.runTransaction(txn.New(txn.NewPut([]byte("member"), nil)))
+		cursor := writer.store.GetHead().Cursor
+		writer.runTransaction(txn.New(txn.NewPut([]byte("~outside"), nil)))
+		if deletesMember {
+			writer.runTransaction(txn.New(txn.NewDelete(kv.Range{Key: []byte("member")})))
+		}
+		unchanged := txn.NewUnchangedCondition(kv.Range{Key: []byte("a"), End: []byte("~")}, cursor, keyCount)
+		return writer.runTransaction(&txn.Transaction{Conditions: []*txn.Condition{unchanged}}).Outcome
+	}
+	require.Equal(t, batch.OutcomeConditionFailed, runCondition(900*time.Millisecond, 1, true))
+	require.Equal(t, batch.OutcomeApplied, runCondition(900*time.Millisecond, 2, false))
+	require.Equal(t, batch.OutcomeConditionFailed, runCondition(time.Hour, 2, true))
+}
+
 func TestDeleteDoesNotWaitForTheBacklogOfAnEarlierDeadline(t *testing.T) {
 	const backlogCount = 40 * kv.MaxOperationCount
 	writer := startTTLWriter(t, 1400*time.Millisecond)

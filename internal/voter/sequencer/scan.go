@@ -22,6 +22,9 @@ type scan struct {
 	// that passes. It keeps up to witnessLimit of each, in case some change.
 	witnessLimit     int
 	passing, failing recordSet
+	// mayHaveDelete is true if a key may have been deleted after the cursor of a condition on the key count.
+	// It is set only if passing can have a key with a TTL.
+	mayHaveDelete bool
 
 	// keyCount and size count toward the transaction's limits. The scan stops once it exceeds one.
 	// A large value counts as several keys, which bounds the time for which one transaction holds a task.
@@ -84,6 +87,22 @@ func (s *scan) readSaved(saved *store.Reader, budget *scanBudget) {
 		}
 		return true
 	})
+	if s.condition != nil && s.needsEveryRecord() && !s.passing.isPartial && *budget >= 0 {
+		s.detectSavedDelete(saved)
+	}
+}
+
+// detectSavedDelete sets mayHaveDelete. No key of passing is newer than the condition's cursor, so only a delete changes their number.
+func (s *scan) detectSavedDelete(saved *store.Reader) {
+	hasTTL := false
+	s.passing.Scan(func(record kv.Record) bool {
+		hasTTL = lease.IsTTLDeadline(record.Lease)
+		return !hasTTL
+	})
+	if cursor := uint64(s.condition.Number - 1); hasTTL && cursor < saved.GetHead().Cursor {
+		count, err := saved.Count(s.keys, cursor)
+		s.mayHaveDelete = err != nil || count != int64(s.passing.Len())
+	}
 }
 
 // discardRecords returns the scan to its state before readSaved.
@@ -101,6 +120,8 @@ func (s *scan) observeRecord(record kv.Record) {
 	s.failing.Delete(record)
 	if record.Exists() {
 		s.addRecord(record)
+	} else {
+		s.mayHaveDelete = true
 	}
 }
 
@@ -132,10 +153,21 @@ func (s *scan) evaluateCondition(ttlClock lease.TTLTimestamp) (bool, error) {
 		return false, nil
 	case s.failing.isPartial, s.passing.isPartial && (s.passing.Len() == 0 || s.needsEveryRecord()):
 		return false, errScanOutdated
+	case s.condition.KeyCount != nil && s.mayHaveDelete && s.hasExpiringKey(ttlClock):
+		return false, nil
 	default:
 		keyCount, err := s.countPassing(ttlClock)
 		return (keyCount > 0 || s.condition.HoldsForEmptyRange()) && s.condition.HoldsForKeyCount(keyCount), err
 	}
+}
+
+// hasExpiringKey reports whether passing has an unexpired key that a reader may already have hidden, which would offset a delete in the count.
+func (s *scan) hasExpiringKey(ttlClock lease.TTLTimestamp) (isFound bool) {
+	s.passing.Scan(func(record kv.Record) bool {
+		isFound = lease.HasExpired(record.Lease, ttlClock.Time+lease.MaxEarlyExpiry) && !lease.HasExpired(record.Lease, ttlClock.GetUpperBound())
+		return !isFound
+	})
+	return isFound
 }
 
 // countPassing leaves out expired keys if the condition depends on their number. Otherwise one unexpired witness decides it.

@@ -116,11 +116,19 @@ func (l *Log) Reset(base batch.Position) error {
 // SaveState durably replaces the caller's state. It also clears Recovered.Blank
 // and Recovered.Damaged, so state must record them if they still matter.
 func (l *Log) SaveState(state []byte) error {
+	if err := l.StageState(state); err != nil {
+		return err
+	}
+	return l.writeFrame(nil, false)
+}
+
+// StageState is SaveState without I/O: the next write persists state.
+func (l *Log) StageState(state []byte) error {
 	if err := validateState(state); err != nil {
 		return err
 	}
 	l.state, l.loss = bytes.Clone(state), lossNone
-	return l.writeFrame(nil, false)
+	return nil
 }
 
 // Trim discards the synced batches through throughIndex. It does no I/O: the
