@@ -166,6 +166,7 @@ const (
 	// Refused: a key did not have the required version.
 	WriteCode_WRITE_CODE_CONDITION_FAILED WriteCode = 1
 	// Refused: the request is malformed or exceeds a limit.
+	// Beyond the quota of request IDs, the outcome is unknown instead.
 	WriteCode_WRITE_CODE_INVALID WriteCode = 2
 	// The caller may not write a key, or read the key of a condition.
 	WriteCode_WRITE_CODE_PERMISSION_DENIED WriteCode = 3
@@ -509,6 +510,7 @@ type ReadOptions struct {
 	MaxStalenessMs uint64 `protobuf:"varint,5,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
 	// Exempts an administrator from the cluster setting max-staleness, and from ABORTED, so that a
 	// backup can be taken without a quorum. It exempts no other caller.
+	// With TLS, a fenced node also requires the certificate in its recovery.pem.
 	// Without linearizable, it also keeps GetClusterState from asking the writer about leases.
 	IgnoreStalenessBound bool `protobuf:"varint,6,opt,name=ignore_staleness_bound,json=ignoreStalenessBound,proto3" json:"ignore_staleness_bound,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -1657,7 +1659,7 @@ type WriteOptions struct {
 	ClusterId string `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// A unique string of up to 256 bytes. The cluster remembers the outcome of
 	// recent request IDs: a repeated write is applied at most once, and returns
-	// the first outcome.
+	// the first outcome. The repeat of a refused write can be unknown instead.
 	RequestId string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Set only if the client generated request_id and has never sent it. A node
 	// that cannot close the ID may then set WriteResponse.attempt_refused.

@@ -4,6 +4,7 @@ One entry for each design decision: the problem, the options that were tried wit
 Entries describe the code of their time; [`docs/`](../docs) describes today's. [`bugs/`](bugs) has one entry for each bug.
 
 - [Admission: dividing a node among its clients](admission.md)
+- [The limits that release 0.4.0 admitted](admitted-limits.md)
 - [The limits of security that the manual admits](admitted-security-limits.md)
 - [The wrong answers that the manual admits](admitted-wrong-answers.md)
 - [The agent's outputs: OPA, files and local reads](agent-outputs.md)
@@ -74,6 +75,7 @@ Entries describe the code of their time; [`docs/`](../docs) describes today's. [
 - [Numbered rounds of leases](lease-rounds.md)
 - [Leases, TTLs and increments](leases.md)
 - [Lineage](lineage.md)
+- [Results of the longer test runs](long-test-runs.md)
 - [What makes the main job's writes late](main-tail.md)
 - [The latency of mirrors and agents](mirror-latency.md)
 - [The node's side of mirrors](mirror-protocol.md)

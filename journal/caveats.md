@@ -22,7 +22,7 @@ present manual and the [bugs](bugs). This is a reading: the runs are in each bug
 | X15 | An etcd watcher is not told of a stale node | Fixed (K16) |
 | X16 | Retention ends transfers and exports | Fixed for joins (K92), backups (K21) and watches (the archive). An export that outlasts it fails with its cause |
 | X17 | A joiner's read needs a peer | Kept. It never gets a wrong value, and an unreachable peer is no longer called trimmed (K58) |
-| X18, X19 | Sizes and checks that had not been run | See the [latest results](../docs/testing.md#latest-results) |
+| X18, X19 | Sizes and checks that had not been run | See the [results of the longer runs](long-test-runs.md) |
 | X20 | The container files have never been run | Still true, and stated. Reading them found K170 and K179 |
 | X21 | A dead replica fails every confirmation | Fixed (K35, K101) |
 | X22 | What a confirmation does not cover | Old replicas (K64-K66) and foreign keys (K22) are fixed. Restored or copied directories are K10. The other cases ask for an earlier state, or are an operator's false statement |

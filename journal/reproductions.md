@@ -2,7 +2,7 @@
 
 Independent model testers left 149 cases for the bugs up to K374, which run real processes. Format version 4 removed features that some of them need, so all were run again on 9fe1fb5.
 
-136 passed unchanged. The two cases of K368 failed, and pass with [its fix](bugs/K368-host-name-with-several-addresses.md). [K369](bugs/K369-proxy-gets-http1.md) fails, and is still open.
+136 passed unchanged. The two cases of K368 failed, and pass with [its fix](bugs/K368-host-name-with-several-addresses.md). [K369](bugs/K369-proxy-gets-http1.md) failed then, and has been fixed since.
 The other ten cannot finish their setup:
 
 | Case | Needs | Replacement |

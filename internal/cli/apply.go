@@ -98,7 +98,7 @@ func hasWindowsTextMarks(value []byte) bool {
 func newApplyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "apply DIRECTORY --prefix PREFIX",
-		Short: "Make a prefix equal to a tree of files",
+		Short: "Write a tree of files to a prefix; with --prune, make it equal",
 		Long: `Put each file of DIRECTORY that differs from its key, unless the key changes while the command runs.
 Up to 10,000 changes with 5.5 MiB are saved in one write. More need --in-parts. If the command is interrupted, run it again.
 

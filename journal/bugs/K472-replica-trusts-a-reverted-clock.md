@@ -10,3 +10,4 @@
 The error is at most the time that the clock lost, and the counter removes it. The fault model now says so.
 
 **Test.** The simulator allows that time only to a process that has received a report which depends on the reverted clock, and only while that report can count. With that change alone, the seed passes on the same commit.
+`consensus.TestVoterWithARevertedClockIsStaleWithinTwoSeconds` is expected to fail.

@@ -332,7 +332,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K331](K331-rejoin-selects-the-discarded-cluster.md): a rejoining replica selects the cluster that it has just discarded
 - [K332](K332-rejoin-forgets-the-new-voters.md): a replica discards its data, and forgets the voter that allowed it
 - [K333](K333-late-upgrade-removes-ttl.md): a conditional put through a node that applies the upgrade from format version 1 late removes a TTL
-- [K334](K334-late-upgrade-with-an-earlier-release.md): K333 remains if a node runs an earlier release during `admin upgrade` from format version 1 (open)
+- [K334](K334-late-upgrade-with-an-earlier-release.md): K333 remains if a node runs an earlier release during `admin upgrade` from format version 1
 - [K335](K335-keep-alive-retains-request.md): an idle keep-alive stream keeps its last request in memory
 - [K336](K336-slow-voter-connects-the-others.md): a slow disk on the writer and a cut link between its followers stop writes
 - [K337](K337-repeat-after-a-lost-response-undoes-a-withdrawal.md): the repeat of a command whose response was lost undoes a later change
@@ -628,3 +628,10 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1170](K1170-replicas-miss-the-notice-of-an-election.md): replicas miss the voters' stale notice in a slow election
 - [K1171](K1171-mirror-of-a-paused-node-has-no-margin.md): the mirror of a paused node has 50 ms to tell its subscribers
 - [K1173](K1173-relay-stays-with-a-later-region.md): a relay stays with the voter of a later region
+- [K1100](K1100-hidden-key-offsets-a-delete.md): a key that a reader hides early offsets a delete in the condition `unchanged`
+- [K1140](K1140-shown-time-precedes-its-change.md): `restore --to-time` with the time that `history` shows omits that change
+- [K1141](K1141-reboot-hides-saved-batches-from-a-backup.md): after a reboot, `backup --allow-stale` omits saved writes that are on the disk
+- [K1142](K1142-partial-apply-is-called-refused.md): `apply --in-parts` exits with 3 after it has saved most of its keys
+- [K1235](K1235-failed-comparison-is-called-saved.md): `apply` succeeds without a write if its second comparison fails
+- [K1236](K1236-reverted-writer-saves-a-failed-sync.md): a reverted writer saves a write whose sync failed (open)
+- [K1237](K1237-merged-prefixes-delay-other-keys.md): dead mirrors of over 64 prefixes delay the confirmations of other keys (open)

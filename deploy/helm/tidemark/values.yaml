@@ -21,7 +21,7 @@ voter:
   setupEnvFrom: []
   # Further lines of the TOML configuration file, such as preferred_writer_region = "us-east". See docs/configuration.md.
   settings: ""
-  # See docs/operations.md for the size. Kubernetes refuses a change of it in an installed release, so enlarge the claims instead.
+  # 30 GB of data need 80Gi with the default archive; see docs/operations.md. Kubernetes refuses a change of it in an installed release, so enlarge the claims instead.
   storage: {size: 50Gi, className: ""}
   # A Service for each voter, through which other regions reach it. Annotations are templates, and can use {{ .voterName }}.
   service: {type: ClusterIP, annotations: {}}

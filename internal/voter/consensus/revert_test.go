@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 // machineSnapshot is a voter with its memory, its disk and its resume record.
@@ -400,4 +402,41 @@ func TestForkBeforeAJointRecordKeepsTheBranchOfTheOldVoters(t *testing.T) {
 	c.stopVoters("A")
 	c.healNetwork()
 	c.waitForPublication("BCD", saved)
+}
+
+func TestVoterWithARevertedClockIsStaleWithinTwoSeconds(t *testing.T) {
+	c := newQuietCluster(t, 4)
+	snapshot := c.takeSnapshot("D")
+	c.partitionNetwork("ABC")
+	saved := c.saveBatch("A")
+	c.advanceTime(3 * time.Second)
+	require.NotEmpty(t, c.getMachine("D").GetStaleReason())
+
+	c.revertMachineAndClock(snapshot)
+	c.advanceTime(ReportInterval)
+	require.False(t, containsBatch(c.getVoter("D").disk.store, saved))
+	var err error
+	if c.getMachine("D").GetStaleReason() == "" {
+		err = errors.New("D is live without a batch that was saved 3 s ago")
+	}
+	knownbug.ExpectFailure(t, "K472", err, "is live without")
+}
+
+// No other voter receives a message between the snapshot and the revert.
+func TestRevertedWriterSavesNoBatchWhoseSyncFailed(t *testing.T) {
+	c := newQuietCluster(t, 4)
+	c.partitionNetwork("BCD")
+	proposed := c.proposeBatch("A")
+	snapshot := c.takeSnapshot("A")
+	c.getVoter("A").nextSyncError = errInjected
+	c.waitUntil("the sync fails", func() bool { return c.getMachine("A").GetStatus().Failed })
+
+	c.revertMachine(snapshot)
+	c.healNetwork()
+	c.advanceTime(time.Second)
+	var err error
+	if c.isPublished(proposed) {
+		err = errors.New("a batch whose sync failed is saved")
+	}
+	knownbug.ExpectFailure(t, "K1236", err, "whose sync failed is saved")
 }
