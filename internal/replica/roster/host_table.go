@@ -41,7 +41,7 @@ type agentRow struct {
 	// keys replaces AgentEntry.Prefixes, which take several times the bytes that the quota counts.
 	keys kv.PrefixSet
 	host *host
-	// addedVersion is the version of the cluster state in which this node first saw a row with the key.
+	// addedVersion is the version of the cluster state in which this node first saw a row with the key, or the row that it has replaced under another owner.
 	version, addedVersion uint64
 }
 
@@ -71,12 +71,17 @@ func (t *PositionTable) getHosts() *hostTable {
 	if table.agents == nil {
 		table.agents, table.hostsByKeys = map[string]*agentRow{}, map[processKey]*host{}
 	}
-	for _, key := range rows.ListChangedKeys(table.rows) {
+	changedKeys := rows.ListChangedKeys(table.rows)
+	removedVersions := table.collectRemovedVersions(rows, changedKeys)
+	for _, key := range changedKeys {
 		row := &agentRow{AgentEntry: peerpb.DecodeAgentEntry(rows.GetValue(key)), key: key, version: rows.GetVersion(key), addedVersion: state.GetVersion()}
 		previous := table.agents[key]
 		if previous != nil {
 			row.addedVersion = previous.addedVersion
 			table.removeAgent(previous)
+		}
+		if addedVersion, isRenamed := removedVersions[peerpb.TrimAgentOwner(key)]; isRenamed {
+			row.addedVersion = min(row.addedVersion, addedVersion)
 		}
 		if row.AgentEntry != nil {
 			table.addAgent(row, t.heartbeatCount)
@@ -91,6 +96,21 @@ func (t *PositionTable) getHosts() *hostTable {
 		return h.agents.Len() == 0
 	})
 	return table
+}
+
+// collectRemovedVersions returns the least addedVersion of the rows that rows no longer has, by their key without its owner.
+// One update moves the row of an agent whose certificate has another name, and that agent's consumers keep what they have.
+func (t *hostTable) collectRemovedVersions(rows *clusterstate.Rows, changedKeys []string) map[string]uint64 {
+	versions := map[string]uint64{}
+	for _, key := range changedKeys {
+		if removed := t.agents[key]; removed != nil && rows.GetValue(key) == "" {
+			name := peerpb.TrimAgentOwner(key)
+			if version, exists := versions[name]; !exists || removed.addedVersion < version {
+				versions[name] = removed.addedVersion
+			}
+		}
+	}
+	return versions
 }
 
 func (t *hostTable) addAgent(row *agentRow, heartbeatCount int) {

@@ -46,3 +46,26 @@ func TestAgentWithARenamedCertificateReplacesItsRow(t *testing.T) {
 		require.Equal(t, 2, c.getRowCount(), "the process ID alone takes no row")
 	}
 }
+
+// K1123.
+func TestWaitingConfirmationFollowsARenamedAgent(t *testing.T) {
+	for _, owner := range []string{"a client", "z client"} { // The new key sorts before or after the former one.
+		c := newTestCluster(t)
+		host := c.addHost()
+		registration := newRegistration("opa", identity.DeriveProcessID([]byte("own")), 1)
+		registration.ProcessSecret = []byte("own")
+		former := host.openStream(testOwner, registration, "a/")
+		c.settle()
+		c.putKey("a/1")
+		confirmation := c.newConfirmation("a/1")
+		former.Close()
+		registration.Sequence++
+		renamed := host.openStream(owner, registration, "a/")
+		c.settle()
+		require.Equal(t, 1, c.getRowCount())
+		require.Equal(t, "waiting, opa lagging", c.describeResult(confirmation))
+		renamed.activateHead()
+		c.settle()
+		require.Equal(t, "complete", c.describeResult(confirmation))
+	}
+}

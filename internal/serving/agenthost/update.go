@@ -114,18 +114,14 @@ func (h *Host) NewUpdate(head *store.Head) *peerpb.StateUpdate {
 
 // findRenamedRow returns the key of a row that the process of s has registered under another certificate name, or "".
 func (s *Session) findRenamedRow(update *updateBuilder) string {
-	trimOwner := func(key string) string {
-		owner, _ := peerpb.ParseAgentKey(key)
-		return key[len(owner):]
-	}
 	if update.keysByName == nil {
 		update.keysByName = map[string][]string{}
 		for key := range update.rows.ListFrom("") {
-			name := trimOwner(key)
+			name := peerpb.TrimAgentOwner(key)
 			update.keysByName[name] = append(update.keysByName[name], key)
 		}
 	}
-	for _, key := range update.keysByName[trimOwner(s.key)] {
+	for _, key := range update.keysByName[peerpb.TrimAgentOwner(s.key)] {
 		if key != s.key && peerpb.DecodeAgentEntry(update.rows.GetValue(key)).GetProcessId() == s.entry.ProcessId {
 			return key
 		}

@@ -18,6 +18,12 @@ func ParseAgentKey(key string) (owner, name string) {
 	return key[:max(index, 0)], key[index+1:]
 }
 
+// TrimAgentOwner returns the part of key that stays when the agent's certificate gets another name.
+func TrimAgentOwner(key string) string {
+	owner, _ := ParseAgentKey(key)
+	return key[len(owner):]
+}
+
 // DecodeAgentEntry returns nil for an absent row. It turns a malformed row into an expired agent of every key, which an operator can remove.
 func DecodeAgentEntry(value string) *AgentEntry {
 	if value == "" {
