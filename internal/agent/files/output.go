@@ -197,7 +197,7 @@ func (o *Output) deliverSnapshot(ctx context.Context, snapshot *delivery.Snapsho
 		if errors.Is(err, errInvalidKey) {
 			return errors.Join(err, o.removeEndedKeys(ctx, snapshot))
 		} else if err != nil {
-			return err
+			return errors.Join(err, o.removeEndedKeysAfterFailure(ctx, snapshot))
 		}
 		o.switched, o.needsReload = snapshot, true
 		o.hasFiles.Store(true)
@@ -233,6 +233,17 @@ func (o *Output) removeEndedKeys(ctx context.Context, rejected *delivery.Snapsho
 	}
 	o.needsReload = o.needsReload || isSwitched
 	return o.reloadFiles(ctx)
+}
+
+// removeEndedKeysAfterFailure follows a switch that has failed, as for a value that does not fit the volume.
+// It publishes a tree only for a change, since the failure recurs at each retry.
+func (o *Output) removeEndedKeysAfterFailure(ctx context.Context, rejected *delivery.Snapshot) error {
+	currentPath, wasPublished := o.directory.currentPath, o.directory.isPublished
+	if err := o.restoreDirectory(); err != nil {
+		return err
+	}
+	o.directory.isPublished = wasPublished && o.directory.currentPath == currentPath
+	return o.removeEndedKeys(ctx, rejected)
 }
 
 func (o *Output) reloadFiles(ctx context.Context) error {

@@ -8,7 +8,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -320,4 +322,24 @@ func TestSwitchAfterAFailureLinksTheEqualFiles(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, os.SameFile(before, after))
 	require.Equal(t, describeTree(snapshot), readTree(t, filepath.Join(d.path, currentName)))
+}
+
+// K1122. A limit on the file size stands for a volume without room for the new value.
+func TestValueThatDoesNotFitKeepsNoFileOfAnEndedKey(t *testing.T) {
+	const maxFileSize = 8 << 20
+	var limit syscall.Rlimit
+	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &limit))
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: maxFileSize, Max: limit.Max}))
+	t.Cleanup(func() { require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &limit)) })
+	options := Options{Directory: t.TempDir(), ReloadCommand: `cd "$TIDEMARK_OUTPUT_DIR"; ls current >>loaded`, ReloadTimeout: time.Minute}
+	output, _ := startOutput(t, options)
+	snapshot := newBanSnapshot(1)
+	waitForOutcome(t, output, snapshot)
+	for range 2 {
+		snapshot = deliverytest.ApplyWrite(snapshot, map[string]string{"ban": deliverytest.Deleted, "large": strings.Repeat("v", maxFileSize+1)})
+		require.Contains(t, waitForOutcome(t, output, snapshot).Problem, "file too large")
+	}
+	loaded, err := os.ReadFile(filepath.Join(options.Directory, "loaded"))
+	require.NoError(t, err)
+	require.Equal(t, "ban\nlasting\n"+"lasting\n", string(loaded), "only the removal causes a reload")
 }
