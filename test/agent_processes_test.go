@@ -154,11 +154,12 @@ type traefikProcess struct {
 	web   serverProcess
 }
 
-// startTraefik runs Traefik and its agent with the shipped configuration and reload command.
-func (c *securedCluster) startTraefik(agentName, prefix string) *traefikProcess {
+// startTraefik runs Traefik and its agent with the shipped configuration and reload command. replacements is as in writeShippedFile.
+func (c *securedCluster) startTraefik(agentName, prefix string, replacements ...string) *traefikProcess {
 	t := c.t
 	webAddress, pingAddress, directory, outputDirectory := testnode.ReserveAddress(t), testnode.ReserveAddress(t), t.TempDir(), t.TempDir()
-	configuration := writeShippedFile(t, "traefik/traefik.yml", directory, "127.0.0.1:8000", webAddress, "127.0.0.1:8080", pingAddress, "/var/lib/tidemark/files", outputDirectory)
+	configuration := writeShippedFile(t, "traefik/traefik.yml", directory,
+		append(replacements, "127.0.0.1:8000", webAddress, "127.0.0.1:8080", pingAddress, "/var/lib/tidemark/files", outputDirectory)...)
 	process := &serverProcess{
 		t: t, arguments: []string{testnode.FindProgram(t, "traefik"), "--configfile", configuration}, url: "http://" + pingAddress, readyPath: "/ping", directory: directory,
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/internal/testing/knownbug"
+	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 
 // K838.
@@ -30,4 +31,21 @@ func TestDefinitionThatTraefikSkipsFailsTheConfirmation(t *testing.T) {
 		err = errors.New("a server without a port is confirmed")
 	}
 	knownbug.ExpectFailure(t, "K838", err, "is confirmed")
+}
+
+// K1124.
+func TestTraefikSettingsDoNotSkipTheCheckOfRouters(t *testing.T) {
+	for name, testCase := range map[string]struct{ setting, problem string }{
+		"rule syntax": {"core: {defaultRuleSyntax: v2}\napi:\n", "Traefik rejects the router"},
+		"base path":   {"api:\n  basePath: /traefik\n", "set TRAEFIK_API_BASE_PATH"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startSecuredCluster(t)
+			c.startTraefik("traefik-agent", traefikPrefix, "api:\n", testCase.setting)
+			c.runScript(exitSuccess, "tidemark put "+traefikPrefix+"block.yml 'http: {routers: {block: {rule: Invalid, service: noop@internal}}}'")
+			testnode.WaitUntil(t, "the agent reports: "+testCase.problem, func() bool {
+				return strings.Contains(c.runScript(exitSuccess, "tidemark fleet"), testCase.problem)
+			})
+		})
+	}
 }
