@@ -29,7 +29,7 @@ const (
 // maintainSession keeps one session open until the Client's lifetime ends.
 func (c *Client) maintainSession() {
 	s := c.connectAny(0)
-	if s != nil && s.isStale() && len(c.options.Endpoints) > 1 {
+	if s != nil && s.isStale() { // Even a single endpoint may be a load balancer.
 		s.firstSearch, s.endFirstSearch = context.WithCancel(s.ctx)
 	}
 	for s != nil {

@@ -263,3 +263,12 @@ func TestReadIsRepeatedAfterABackendOfAnotherClusterRefusesIt(t *testing.T) {
 	foreign.setFaults(fakeFaults{})
 	waitUntilReadIsLive(t, c)
 }
+
+// K1125.
+func TestNewClientSendsNoWriteToAStaleNodeBehindALoadBalancer(t *testing.T) {
+	t.Parallel()
+	cluster := newFakeCluster("a")
+	c := connectClient(t, startLoadBalancer(t, cluster.startNode(t, fakeFaults{staleReason: "isolated", dropResults: true}), cluster.startNode(t, fakeFaults{})))
+	putValue(t, c, "key", "value")
+	require.Len(t, cluster.getAttempts(), 1, "the writer closes the ID of a resend from an ended epoch")
+}
