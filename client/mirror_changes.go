@@ -60,6 +60,12 @@ func (v View) CheckExpiry(key string, previous View) (hasExpired bool, _ error) 
 	return v.state.CheckExpiry(cmp.Or(v.getRecords().GetRecord(key), previous.getRecords().GetRecord(key)), v.readTime)
 }
 
+// HasExpired reports whether the TTL of the record that key has in earlier is known to have passed, even if a put has since replaced that record.
+func (v View) HasExpired(key string, earlier View) bool {
+	record := earlier.getRecords().GetRecord(key)
+	return record != nil && v.state.HasExpired(record, v.readTime)
+}
+
 // GetStaleness returns a duration such that v has every write that was saved that long before v was taken.
 // isKnown is false if the Mirror has had no such proof, which needs AllowStale.
 func (v View) GetStaleness() (_ time.Duration, isKnown bool) { return v.state.GetStaleness(v.readTime) }

@@ -11,6 +11,10 @@ After a start or a restore no such position exists, so it rejects at once, as be
 
 **Cost.** In a suspension, a confirmation behind a newly withheld key fails up to 5 s later. In the tester's case, 18 of 18 confirmations succeed, most in about 2.5 s, where an agent of 0.4.0 needs 1.4 s.
 
-**Still open.** One key that is put again before each of its TTLs is known stays withheld, and fails confirmations after 5 s. This follows from the code, and was not run on real programs.
+**Second fix.** One key that was put again before each of its TTLs was known stayed withheld, and failed confirmations after 5 s.
+The agent now remembers one replaced record of such a key. Once that is known to have expired, consumers without the key enforce the last position with that record, so the agent drops their value and reports that position. In a suspension no such expiry becomes known.
+With one key put three times a second with a TTL of 1 s, 6 of 6 confirmations took 2.8 to 4.1 s. Before, 0 of 6 succeeded.
 
-**Test.** `delivery.TestWithheldKeyLeavesEarlierWritesConfirmed`. `TestContinuouslyPutKeyFailsNoConfirmation` is expected to fail.
+**Limit.** Such a key is not delivered, since it may always have expired. Its confirmation succeeds only after its TTL has ended.
+
+**Test.** `delivery.TestWithheldKeyLeavesEarlierWritesConfirmed` and `TestContinuouslyPutKeyFailsNoConfirmation`.

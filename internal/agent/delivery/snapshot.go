@@ -27,11 +27,11 @@ type Snapshot struct {
 	// ExpiryDeadlines has the keys that this generation lacks because their TTL has or may have ended, as opposed to those that a write has deleted.
 	// Each value is the Unix time in milliseconds by which that TTL has ended. An output that skips generations must merge them.
 	ExpiryDeadlines map[string]int64
-	// SafeTime is a wall time such that Records has every write that was saved before it.
+	// SafeTime is a wall time such that Records has every write that was saved before it. It precedes the time since which any key's TTL has been unknown.
 	SafeTime time.Time
 	// StalenessBound is the cluster's shortest max-staleness for these keys, or 0.
 	StalenessBound time.Duration
-	// HasUnknownTTL is true if the TTL of some key may or may not have passed, as while TTLs are suspended.
+	// HasUnknownTTL is true while the TTL of a key in the first view of the cluster may or may not have passed, as while TTLs are suspended.
 	HasUnknownTTL bool
 	// WithheldKey, if set, is such a key whose value Records may lack although it may exist. No consumer can then be known to have activated Position.
 	WithheldKey string

@@ -37,6 +37,26 @@ type Tracker struct {
 	withholdings map[string]withholding
 	// omittedKeys, in order, are those that are withheld, or whose TTL has passed on this process's clock while the mirror cannot tell. A later view decides about them again.
 	omittedKeys []string
+	// uncertainties has an entry for each key whose TTL the latest view cannot tell.
+	uncertainties map[string]uncertainty
+	// viewSafeTime is the Snapshot.SafeTime that the latest view would have without uncertainties.
+	viewSafeTime time.Time
+}
+
+// uncertainty is a period in which the TTL of a key is unknown. Behind a long round trip each is short, but some key may always have one.
+type uncertainty struct {
+	// safeTime is the viewSafeTime before it.
+	safeTime time.Time
+	// isInitial is true if it has begun with the first view of a cluster.
+	isInitial bool
+	// replaced is the last state with an earlier record of the key whose TTL was unknown too, or nil.
+	replaced *replacedState
+}
+
+type replacedState struct {
+	view     client.View
+	position client.MirrorPosition
+	safeTime time.Time
 }
 
 // withholding is the start of the period in which a key has been withheld.
@@ -44,6 +64,8 @@ type withholding struct {
 	// previousPosition is that of the last view before it, or zero if it began with the first view of a cluster.
 	previousPosition client.MirrorPosition
 	startTime        time.Time
+	// hasExpired is true if the record at previousPosition has expired, so that the consumers retain none.
+	hasExpired bool
 }
 
 // ttlSource is the part of a client.View that applyEvents needs.
@@ -51,6 +73,7 @@ type ttlSource interface {
 	Get(key string) (client.Record, error)
 	GetTTL(key string) (remainingTTL time.Duration, exists bool, _ error)
 	CheckExpiry(key string, previous client.View) (hasExpired bool, _ error)
+	HasExpired(key string, earlier client.View) bool
 }
 
 // GetNextExpiry returns the time at which ApplyView needs a new view because a TTL ends, or the zero time.
@@ -68,10 +91,36 @@ func (t *Tracker) ApplyView(view client.View, startTime time.Time) *Snapshot {
 	if t.AllowStale && t.snapshot.StalenessBound == 0 {
 		staleness, isKnown = 0, true
 	}
-	if isKnown && !t.snapshot.HasUnknownTTL {
-		t.snapshot.SafeTime = startTime.Add(-staleness)
+	if isKnown {
+		t.advanceSafeTime(startTime.Add(-staleness))
 	}
 	return new(t.snapshot)
+}
+
+func (t *Tracker) advanceSafeTime(viewSafeTime time.Time) {
+	t.viewSafeTime, t.snapshot.SafeTime = viewSafeTime, viewSafeTime
+	for _, period := range t.uncertainties {
+		if period.safeTime.Before(t.snapshot.SafeTime) {
+			t.snapshot.SafeTime = period.safeTime
+		}
+	}
+}
+
+// advanceUncertainty takes a put of key whose TTL is unknown, and returns the withholding that replaces start.
+// Once an earlier record is known to have expired, consumers without the key enforce the last position with that record.
+func (t *Tracker) advanceUncertainty(view ttlSource, key string, start withholding, now time.Time) withholding {
+	period, exists := t.uncertainties[key]
+	if !exists {
+		return start
+	}
+	if replaced := period.replaced; replaced != nil && view.HasExpired(key, replaced.view) {
+		start, period = withholding{previousPosition: replaced.position, startTime: now, hasExpired: true}, uncertainty{safeTime: replaced.safeTime}
+	}
+	if period.replaced == nil {
+		period.replaced = &replacedState{t.view, t.snapshot.Position, t.viewSafeTime}
+	}
+	t.uncertainties[key] = period
+	return start
 }
 
 // applyEvents updates the records of the snapshot. In the first view of a cluster, events has every key.
@@ -81,6 +130,7 @@ func (t *Tracker) applyEvents(view ttlSource, events []client.Event, isFirstView
 		t.records, t.expiryTimes, t.isWithheld = recordset.Set{}, map[string]time.Time{}, map[string]bool{}
 		t.retainedExpiryTimes, t.withholdings = map[string]time.Time{}, map[string]withholding{}
 		t.snapshot.Position = client.MirrorPosition{}
+		t.uncertainties, t.viewSafeTime = map[string]uncertainty{}, t.snapshot.SafeTime
 	}
 	isChanged, builder := isFirstView || len(events) > 0, recordset.NewBuilder(t.records)
 	expiryDeadlines := map[string]int64{}
@@ -100,6 +150,7 @@ func (t *Tracker) applyEvents(view ttlSource, events []client.Event, isFirstView
 			} else if record := t.records.GetRecord(event.Key); err != nil && record != nil && record.TTLDeadline != 0 {
 				expiryDeadlines[event.Key] = record.TTLDeadline // The writer's deletions can precede the first clock reading after a suspension.
 			}
+			delete(t.uncertainties, event.Key)
 			builder.DeleteRecord(event.Key)
 			continue
 		}
@@ -113,7 +164,9 @@ func (t *Tracker) applyEvents(view ttlSource, events []client.Event, isFirstView
 			t.scheduleExpiry(event.Key, now.Add(remainingTTL))
 		}
 		if t.isWithheld[event.Key] {
-			t.withholdings[event.Key] = start
+			t.withholdings[event.Key] = t.advanceUncertainty(view, event.Key, start, now)
+		} else {
+			delete(t.uncertainties, event.Key)
 		}
 		builder.PutRecord(record)
 	}
@@ -121,7 +174,7 @@ func (t *Tracker) applyEvents(view ttlSource, events []client.Event, isFirstView
 		t.records = builder.Build()
 		builder = recordset.NewBuilder(t.records)
 	}
-	expiredKeys, updatedRecords, areTTLsKnown := t.takeExpiredKeys(view, now)
+	expiredKeys, updatedRecords, areTTLsKnown := t.takeExpiredKeys(view, isFirstView, now)
 	for _, record := range updatedRecords {
 		builder.PutRecord(record)
 	}
@@ -139,7 +192,10 @@ func (t *Tracker) applyEvents(view ttlSource, events []client.Event, isFirstView
 	if isChanged || t.needsGeneration(omittedKeys, now) {
 		t.startGeneration(omittedKeys, expiryDeadlines, now)
 	}
-	t.snapshot.HasUnknownTTL = !areTTLsKnown
+	t.snapshot.HasUnknownTTL = false
+	for _, period := range t.uncertainties {
+		t.snapshot.HasUnknownTTL = t.snapshot.HasUnknownTTL || period.isInitial
+	}
 }
 
 // inheritExpiry returns the expiry time of a record whose TTL the view cannot tell. If the consumers have that record, it keeps their TTLDeadline.
@@ -179,7 +235,7 @@ func (t *Tracker) getRetainedRecord(key string, now time.Time) *recordset.Record
 	if t.snapshot.Generation == 0 && t.ReadInherited != nil {
 		record = t.ReadInherited(key)
 	}
-	if record != nil && record.TTLDeadline != 0 && !now.Before(selectExpiry(record, t.getDeliveredExpiry(key))) {
+	if t.withholdings[key].hasExpired || record != nil && record.TTLDeadline != 0 && !now.Before(selectExpiry(record, t.getDeliveredExpiry(key))) {
 		return nil
 	}
 	return record
@@ -257,7 +313,7 @@ func (t *Tracker) scheduleExpiry(key string, expiry time.Time) {
 
 // takeExpiredKeys finds the keys that have ended although their deletion has not arrived, as in an outage.
 // updatedRecords are those whose TTLDeadline was unknown or too early.
-func (t *Tracker) takeExpiredKeys(view ttlSource, now time.Time) (keys []string, updatedRecords []*recordset.Record, areAllKnown bool) {
+func (t *Tracker) takeExpiredKeys(view ttlSource, isInitial bool, now time.Time) (keys []string, updatedRecords []*recordset.Record, areAllKnown bool) {
 	if t.nextExpiry.IsZero() || now.Before(t.nextExpiry) {
 		return nil, nil, true
 	}
@@ -272,6 +328,9 @@ func (t *Tracker) takeExpiredKeys(view ttlSource, now time.Time) (keys []string,
 			delete(t.isWithheld, key)
 			delete(t.retainedExpiryTimes, key)
 			delete(t.withholdings, key)
+			delete(t.uncertainties, key)
+		} else if _, exists := t.uncertainties[key]; !exists {
+			t.uncertainties[key] = uncertainty{safeTime: t.viewSafeTime, isInitial: isInitial}
 		}
 		if err == nil && !exists {
 			keys = append(keys, key)

@@ -1,7 +1,7 @@
 package delivery
 
 import (
-	"errors"
+	"strconv"
 	"testing"
 	"time"
 
@@ -9,7 +9,6 @@ import (
 
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/mirror/recordset"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 var startTime = time.Unix(1_000_000, 0)
@@ -33,6 +32,11 @@ func (v fakeView) CheckExpiry(key string, _ client.View) (bool, error) {
 	remainingTTL, _, err := v.GetTTL(key)
 	return remainingTTL == expired, err
 }
+
+// earlierPrefix marks the entry of a fakeView for the replaced records of a key.
+const earlierPrefix = "earlier "
+
+func (v fakeView) HasExpired(key string, _ client.View) bool { return v[earlierPrefix+key] == expired }
 
 func newPut(key, value string, version uint64) client.Event {
 	return client.Event{Key: key, Value: []byte(value), Cursor: version}
@@ -90,22 +94,58 @@ func TestWithheldKeyLeavesEarlierWritesConfirmed(t *testing.T) {
 	require.Equal(t, client.Activation{Position: newPosition(6)}, getActivation(withholdingTimeout))
 }
 
-// Each put replaces the record before a view has shown its TTL.
+// K1069. Each put replaces the record before a view has shown its TTL. In a suspension, the earlier records have no known end either.
 func TestContinuouslyPutKeyFailsNoConfirmation(t *testing.T) {
+	for _, isSuspended := range []bool{false, true} {
+		var tracker Tracker
+		applyFirstView(&tracker, fakeView{"policy": 0}, newPut("policy", "", 1), newPut("heartbeat", "", 1))
+		view, now := fakeView{"policy": 0}, startTime
+		if !isSuspended {
+			view[earlierPrefix+"heartbeat"] = expired
+		}
+		for index := uint64(1); index <= 10; index++ {
+			now = now.Add(time.Second)
+			tracker.snapshot.Position = client.MirrorPosition{ClusterID: "cluster", Index: index, Cursor: index}
+			tracker.applyEvents(view, []client.Event{newPut("heartbeat", "", index+1)}, false, now)
+			tracker.advanceSafeTime(now)
+		}
+		snapshot := tracker.snapshot
+		activation := snapshot.LimitActivation(client.Activation{Position: snapshot.Position}, now)
+		if isSuspended {
+			require.Contains(t, activation.Problem, "is not delivered")
+			require.Zero(t, snapshot.SafeTime)
+			require.True(t, snapshot.HasUnknownTTL)
+			continue
+		}
+		require.Equal(t, client.Activation{Position: client.MirrorPosition{ClusterID: "cluster", Index: 9, Cursor: 9}}, activation)
+		require.Nil(t, snapshot.Records.GetRecord("heartbeat"))
+		require.Equal(t, now.Add(-2*time.Second), snapshot.SafeTime)
+		require.False(t, snapshot.HasUnknownTTL)
+	}
+}
+
+// K1086 and K1087. In each view, the TTL of another key is unknown.
+func TestSteadyExpiriesHoldBackNeitherTheSafeTimeNorTheFirstFiles(t *testing.T) {
 	var tracker Tracker
-	applyFirstView(&tracker, fakeView{"policy": 0}, newPut("policy", "", 1))
-	now := startTime
-	for index := uint64(1); now.Sub(startTime) <= withholdingTimeout; index++ {
-		now = now.Add(time.Second)
-		tracker.snapshot.Position = client.MirrorPosition{ClusterID: "cluster", Index: index, Cursor: index}
-		tracker.applyEvents(fakeView{"policy": 0}, []client.Event{newPut("heartbeat", "", index+1)}, false, now)
-		require.NotNil(t, tracker.snapshot.Records.GetRecord("policy"))
+	view, puts := fakeView{}, []client.Event{newPut("0", "", 1)}
+	for index := 1; index <= 9; index++ {
+		view[strconv.Itoa(index)], puts = time.Duration(index)*time.Second, append(puts, newPut(strconv.Itoa(index), "", 1))
 	}
-	var err error
-	if activation := tracker.snapshot.LimitActivation(client.Activation{Position: tracker.snapshot.Position}, now); activation.Problem != "" {
-		err = errors.New(activation.Problem)
+	applyFirstView(&tracker, view, puts...)
+	tracker.advanceSafeTime(startTime)
+	require.True(t, tracker.snapshot.HasUnknownTTL)
+	require.Zero(t, tracker.snapshot.SafeTime)
+	for index := 1; index <= 9; index++ {
+		now := startTime.Add(time.Duration(index) * time.Second)
+		tracker.applyEvents(fakeView{strconv.Itoa(index - 1): expired}, nil, false, now)
+		tracker.advanceSafeTime(now)
+		require.False(t, tracker.snapshot.HasUnknownTTL)
+		require.Equal(t, now.Add(-time.Second), tracker.snapshot.SafeTime)
 	}
-	knownbug.ExpectFailure(t, "K1069", err, "is not delivered")
+	safeTime, now := tracker.snapshot.SafeTime, startTime.Add(time.Hour)
+	tracker.applyEvents(fakeView{}, nil, false, now)
+	tracker.advanceSafeTime(now)
+	require.Equal(t, safeTime, tracker.snapshot.SafeTime, "a TTL that stays unknown ends the validity")
 }
 
 // K1071 and K1072. After a step of the wall clock, TTLDeadline differs from the expiry time by that step.
