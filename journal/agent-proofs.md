@@ -10,7 +10,7 @@ a poll without an ETag for an empty OPA ([K832](bugs/K832-persisting-opa-gets-an
 |---|---|---|
 | An OPA has activated a state | Its status report names the revision of an offer to that OPA, which no other caller can guess | The confirmation fails |
 | A consumer of files has activated a state | The reload command has succeeded, the tree was checked file by file, and the path still names it afterwards | The confirmation fails |
-| An OPA is gone | N other OPAs have run at one moment after its start, and either the operator has stated N or its last bundle has expired | The agent waits for it |
+| An OPA is gone | N other OPAs have run at one moment after its start, and either its last bundle has expired, or the operator has stated N and the agent has seen no more | The agent waits for it |
 | All consumers are gone | The operator says so, with `--deregister-on-stop` or `fleet remove`, or the agent has never had one | The entry stays |
 | An OPA has nothing newer | The agent's records have reached its own registration, or the OPA has shown its revision | It gets no bundle |
 
@@ -27,6 +27,28 @@ So the default also waits until the missing OPA's bundle has expired, after whic
 **What remains.** A rule without `data.tidemark.valid`, in an OPA that stays disconnected while an additional one starts, is not covered by default. Nor is an `--opa-count` that is too small.
 A process that restarts with a shorter `--opa-validity` assumes that value for its predecessor's bundles.
 
+## The count across restarts
+
+One number served as both N and the number of OPAs that a restarted agent waits for, which gave [four false confirmations](bugs/K1120-K1121-K1126-K1210-restart-forgets-an-opa.md). There are now two, and one invariant:
+
+**An OPA without a valid bundle gets one only once durable storage counts every OPA that may have a valid one.** The next process acknowledges nothing until that many have returned with a valid bundle, or all those bundles have expired.
+
+- The storage is the journal, or the data or output directory while an agent with `--allow-stale` is cut off. With neither, the next process waits for the expiry.
+- One change of the count is in flight at a time, and both its old and its new value must suffice. Otherwise a delayed decrease could follow the bundle.
+- Each revision names its expiry time. An OPA that returns with an expired bundle may not have been counted, so it stands in for none.
+- `--opa-count N` takes a missing OPA out of the count early, and only while the agent has seen no more than N.
+
+`opa.TestNoValidBundleIsOlderThanWhatTheAgentHasAcknowledged` checks this with random schedules. It refuted the first version, which guarded only first bundles, and not the renewal of an expired one.
+
+A tester's leads, checked against the invariant by reading:
+
+| Lead | Result |
+|---|---|
+| A restart with a shorter `--opa-validity` | Not covered: the storage has no expiry time. The manual now says so |
+| A restore rolls the count back, and the agent restarts before it has registered again | Not covered, since the storage has lost a write ([K1211](bugs/K1211-restore-rolls-back-the-opa-count.md)) |
+| An OPA with another `User-Agent` | Counted only from its first report, so a restart of the agent just then forgets it. The manual now requires OPA's own |
+| An OPA loses its ETag without a restart | It can count twice, which fails confirmations and confirms nothing falsely. `--opa-count` ends it. Not run |
+
 ## Options
 
 | Option | Why not |
@@ -35,6 +57,8 @@ A process that restarts with a shorter `--opa-validity` assumes that value for i
 | Replace the missing OPA with the newest activation | It repairs the one case, but still takes an additional OPA for a replacement |
 | Replace no OPA without `--opa-count` | Each restart of OPA would fail all confirmations until an operator acts |
 | A name for each OPA in its URL | Two OPAs with one configuration file would share it, so it is the same assumption with more to configure |
+| Wait for `--opa-validity` after every start of an agent | Safe without any count, but each rollout would fail confirmations for 30 s |
+| With `--opa-count`, forget at once an OPA after which N others have started | The replaced OPA may only be paused, and its age is unknown after a restart of the agent |
 | The greatest delivered cursor in `--data-dir` | The flag is optional, and OPA's directory can outlast the agent's |
 
 ## A run with real consumers

@@ -3,6 +3,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,14 +69,18 @@ func Run(ctx context.Context, settings Settings, logger *slog.Logger) (err error
 	}
 	a := &Agent{settings: &settings, logger: logger, localAPI: &localapi.Server{Name: settings.Name, Prefixes: settings.Prefixes}, activationChanged: syncutil.NewWakeup()}
 	a.progress.Store(new(progress))
-	a.opa = opa.NewServer(opa.Options{
+	opaOptions := opa.Options{
 		Prefixes: settings.Prefixes, Validity: settings.OPAValidity, FixedCount: settings.OPACount,
-		AllowStale: settings.AllowStale, Changed: a.activationChanged,
+		AllowStale: settings.AllowStale && settings.HTTPListen != "", Changed: a.activationChanged,
 		IsReadRefused: func() bool {
 			_, err := a.localAPI.GetView()
 			return err != nil
 		},
-	})
+	}
+	if err := loadOPACount(&opaOptions, cmp.Or(settings.DataDirectory, settings.OutputDirectory), logger); err != nil {
+		return err
+	}
+	a.opa = opa.NewServer(opaOptions)
 	if settings.OutputDirectory != "" {
 		a.files, err = files.Open(files.Options{
 			Directory: settings.OutputDirectory, ReloadCommand: settings.ReloadCommand, ReloadTimeout: settings.ReloadTimeout, Changed: a.activationChanged,

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/dosmark/tidemark/client"
+	"github.com/dosmark/tidemark/internal/agent/opa"
 )
 
 // progress is what the agent has last reported to the cluster.
@@ -63,7 +64,7 @@ func (a *Agent) newRegistry() *prometheus.Registry {
 	addGauge("cursor", "The cursor that the agent offers to its consumers.", func(p *progress) uint64 { return p.current.Cursor })
 	addGauge("activated_cursor", "The cursor that every consumer has activated, or 0.", func(p *progress) uint64 { return p.Position.Cursor })
 	addGauge("records", "The number of the agent's records.", func(p *progress) uint64 { return p.recordCount })
-	addGauge("opas", "The number of OPAs that the agent waits for.", func(p *progress) uint64 { return uint64(p.ConsumerCount) })
+	addGauge("opas", "The number of OPAs that the agent waits for.", func(p *progress) uint64 { return uint64(opa.GetExpectedCount(p.ConsumerCount)) })
 	addFlag("rejected", "1 while a consumer or the agent rejects the records.", func(p *progress) bool { return p.RejectedPosition.Cursor != 0 })
 	addFlag("ready", "1 while /readyz succeeds.", func(*progress) bool { return a.checkReady() == nil })
 	addFlag("stale", "1 while reads are marked stale, or refused.", func(*progress) bool {

@@ -28,12 +28,12 @@ var agentOutputMutations = []mutation{
 	},
 	{
 		"agent output: forget the OPAs in a restart",
-		[]edit{{opaMachineFile, "m.inheritConsumers(registeredCount)", "m.inheritConsumers(0)"}},
+		[]edit{{opaMachineFile, "m.inheritConsumers(registeredCount)", "m.inheritConsumers(opaCount{})"}},
 		"agent/opa.TestRestartedAgentWaitsForEachOfItsOPAs",
 	},
 	{
 		"agent output: serve an OPA that the journal does not count",
-		[]edit{{opaMachineFile, "m.registeredCount < m.countConsumers()", "false"}},
+		[]edit{{opaMachineFile, "!m.mayServeNewOPA(now)", "false"}},
 		"agent/opa.TestNewOPAWaitsUntilTheJournalCountsIt",
 	},
 	{
@@ -48,7 +48,7 @@ var agentOutputMutations = []mutation{
 	},
 	{
 		"agent output: forget an OPA whose bundle is valid",
-		[]edit{{opaConsumersFile, "s.fixedCount >= 0 || now.After(validUntil)", "true"}},
+		[]edit{{opaConsumersFile, "!s.needsExpiry() || now.After(validUntil)", "true"}},
 		"agent/opa.TestUncountedOPAReplacesNoneWhoseBundleIsValid",
 	},
 	{

@@ -70,7 +70,7 @@ func (c *consumer) isMissing() bool { return c.isEstablished && c.connectionID =
 // consumerSet decides which OPAs the agent waits for. journal/agent-proofs.md has the argument.
 //
 // A closed connection proves nothing: the OPA may be paused, may back off, or may return with a persisted bundle. A missing OPA is forgotten only once
-// expectedCount others are proven to have run at the same time, after its start. Unless the operator has set that number, its bundles must also have expired.
+// expectedCount others are proven to have run at the same time, after its start. Unless the operator has set that number and no more have run, its bundles must also have expired.
 type consumerSet struct {
 	runID uint64
 	// fixedCount is negative unless the operator has set expectedCount.
@@ -80,8 +80,11 @@ type consumerSet struct {
 	// absentCount OPAs of earlier processes have not returned. Their bundles expire before inheritedValidUntil.
 	absentCount         int
 	inheritedValidUntil time.Time
-	// returnedCount OPAs have come with a bundle of an earlier process.
+	// returnedCount OPAs have come with a bundle of an earlier process that was valid at startTime.
 	returnedCount int
+	startTime     time.Time
+	// exceedsFixedCount is true from when more than fixedCount OPAs have run at once, until the surplus has been forgotten.
+	exceedsFixedCount bool
 
 	consumers []*consumer
 	// newestSequence is that of the latest offer that was the first activation of an OPA.
@@ -90,9 +93,21 @@ type consumerSet struct {
 	rejectionTimes []time.Time
 }
 
-// inheritConsumers expects count OPAs that may have a bundle of an earlier process.
-func (s *consumerSet) inheritConsumers(count int) {
-	s.expectedCount, s.absentCount = max(s.expectedCount, count), max(count-s.returnedCount, 0)
+// inheritConsumers expects the OPAs that may have a bundle of an earlier process.
+func (s *consumerSet) inheritConsumers(count opaCount) {
+	s.absentCount = max(s.absentCount, max(count.holders, s.fixedCount)-s.returnedCount)
+	if s.fixedCount < 0 {
+		s.expectedCount = max(s.expectedCount, count.expected)
+	} else if count.holders > s.fixedCount {
+		s.exceedsFixedCount = true
+	}
+}
+
+// needsExpiry is false if the operator's count proves that a missing OPA has ended once that many others have run at once.
+func (s *consumerSet) needsExpiry() bool { return s.fixedCount < 0 || s.exceedsFixedCount }
+
+func (s *consumerSet) countConnected() int {
+	return s.countMatching(func(c *consumer) bool { return c.isEstablished && c.connectionID != 0 })
 }
 
 func (s *consumerSet) countMatching(isMatch func(*consumer) bool) (count int) {
@@ -163,12 +178,14 @@ func (s *consumerSet) selectConsumer(p *poll, now time.Time) *consumer {
 }
 
 func (s *consumerSet) establishConsumer(c *consumer) {
-	if !c.isEstablished && c.origin.runID != 0 && c.origin.runID != s.runID {
+	if !c.isEstablished && c.origin.runID != s.runID && c.origin.validUntilMillis > s.startTime.UnixMilli() { // The count omits an OPA with an expired bundle.
 		s.returnedCount, s.absentCount = s.returnedCount+1, max(s.absentCount-1, 0)
 	}
 	c.isEstablished, c.isAnonymous = true, false
 	if s.fixedCount < 0 {
-		s.expectedCount = max(s.expectedCount, s.countMatching(func(other *consumer) bool { return other.isEstablished && other.connectionID != 0 }))
+		s.expectedCount = max(s.expectedCount, s.countConnected())
+	} else if s.countConnected() > s.fixedCount {
+		s.exceedsFixedCount = true
 	}
 }
 
@@ -223,7 +240,7 @@ func (s *consumerSet) removeMissing(now time.Time) {
 		s.expectedCount = max(s.expectedCount, overlapCount)
 	}
 	isReplaced := func(otherCount int, validUntil time.Time) bool {
-		return otherCount >= s.expectedCount && (s.fixedCount >= 0 || now.After(validUntil))
+		return otherCount >= s.expectedCount && (!s.needsExpiry() || now.After(validUntil))
 	}
 	if isReplaced(overlapCount, s.inheritedValidUntil) {
 		s.absentCount = 0
@@ -245,12 +262,21 @@ func (s *consumerSet) removeMissing(now time.Time) {
 			return false
 		}
 	})
+	if s.absentCount+s.countMatching(func(c *consumer) bool { return c.isEstablished }) <= s.fixedCount {
+		s.exceedsFixedCount = false
+	}
 }
 
 // describeMissing is the problem of an OPA that is not connected, and whose bundles expire at validUntil.
 func (s *consumerSet) describeMissing(validUntil time.Time) string {
-	if s.fixedCount < 0 && s.countMatching(func(c *consumer) bool { return c.isEstablished && c.connectionID != 0 }) >= s.expectedCount {
-		return "an OPA is not connected, and may allow by its last bundle until " + validUntil.UTC().Format(time.TimeOnly) + " UTC; with --opa-count, a new OPA replaces it at once"
+	if !s.needsExpiry() || s.countConnected() < s.expectedCount {
+		return fmt.Sprintf("an OPA is not connected; the agent expects %d, which --opa-count changes", s.countConsumers())
 	}
-	return fmt.Sprintf("an OPA is not connected; the agent expects %d, which --opa-count changes", s.countConsumers())
+	problem := "an OPA is not connected, and may allow by its last bundle until " + formatTime(validUntil)
+	if s.fixedCount < 0 {
+		problem += "; with --opa-count, a new OPA replaces it at once"
+	}
+	return problem
 }
+
+func formatTime(t time.Time) string { return t.UTC().Format(time.TimeOnly) + " UTC" }

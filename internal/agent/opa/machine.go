@@ -44,8 +44,11 @@ type machine struct {
 	prober   prober
 	validity time.Duration
 
-	// registeredCount is the number of OPAs that the journal has for the agent. No count above maxReportedCount is from this process.
-	registeredCount, maxReportedCount int
+	// registeredCount is what the journal has for the agent, and reportedCount what it is to have. No count above maxReportedCount is from this process.
+	registeredCount, reportedCount, maxReportedCount opaCount
+	// localCount is what the local disk has, if hasLocalCount is true.
+	localCount    opaCount
+	hasLocalCount bool
 
 	current      *delivery.Snapshot
 	lastSequence uint64
@@ -81,16 +84,19 @@ type report struct {
 }
 
 func newMachine(options Options, runID uint64, now time.Time) *machine {
-	m := &machine{validity: options.Validity, allowStale: options.AllowStale}
-	m.consumerSet = consumerSet{runID: runID, fixedCount: options.FixedCount, inheritedValidUntil: now.Add(options.Validity).Round(0)}
-	m.inheritConsumers(max(options.FixedCount, 0))
+	m := &machine{validity: options.Validity, allowStale: options.AllowStale, localCount: decodeCount(options.LocalCount), hasLocalCount: options.SaveLocalCount != nil}
+	m.consumerSet = consumerSet{runID: runID, fixedCount: options.FixedCount, startTime: now, inheritedValidUntil: now.Add(options.Validity).Round(0)}
+	m.expectedCount = max(options.FixedCount, 0)
+	m.inheritConsumers(m.localCount)
 	return m
 }
 
-func (m *machine) setSnapshot(snapshot *delivery.Snapshot, registeredCount int) {
+func (m *machine) setSnapshot(snapshot *delivery.Snapshot, encodedCount int) {
+	registeredCount := decodeCount(encodedCount)
 	isFirstRegistered := snapshot.IsRegistered && (m.current == nil || !m.current.IsRegistered)
-	if m.fixedCount < 0 && (isFirstRegistered || registeredCount > m.maxReportedCount) {
+	if isFirstRegistered || !m.maxReportedCount.coversCount(registeredCount) {
 		m.inheritConsumers(registeredCount)
+		m.reportedCount, m.maxReportedCount = registeredCount, m.maxReportedCount.mergeCount(registeredCount)
 	}
 	m.current, m.registeredCount = snapshot, registeredCount
 }
@@ -140,7 +146,7 @@ func (m *machine) answerPoll(p *poll, now time.Time) (_ *offer, isUnmodified boo
 		active = nil
 	}
 	isUnsettled := c.rejected != nil || active != nil && !c.isAnonymous && c.activatedSequence < active.revision.sequence
-	offerTime, isDue := m.getOfferTime(p, active)
+	offerTime, isDue := m.getOfferTime(p, active, now)
 	if isDue && !now.Before(offerTime) {
 		return m.addOffer(p, active, now), false, time.Time{}
 	}
@@ -162,12 +168,12 @@ func (m *machine) endPoll(p *poll, now time.Time) (probeID uint64) {
 }
 
 // getOfferTime returns false if p needs no bundle before the snapshot changes.
-func (m *machine) getOfferTime(p *poll, active *offer) (_ time.Time, isDue bool) {
+func (m *machine) getOfferTime(p *poll, active *offer, now time.Time) (_ time.Time, isDue bool) {
 	c, minimum := p.consumer, cmp.Or(p.active, m.foreign)
 	switch {
 	case m.current == nil || m.current.IsBefore(minimum.clusterID, minimum.cursor): // OPA would activate an older bundle.
 		return time.Time{}, false
-	case c.activated == nil && !c.isAnonymous && !m.allowStale && m.registeredCount < m.countConsumers(): // The next process would not expect this OPA.
+	case (c.activated == nil || now.After(c.validUntil)) && !c.isAnonymous && !m.mayServeNewOPA(now):
 		return time.Time{}, false
 	case c.activated == nil && p.isReadRefused: // The agent's grant may have been withdrawn.
 		return time.Time{}, false
@@ -199,7 +205,8 @@ func (m *machine) addOffer(p *poll, active *offer, now time.Time) *offer {
 	m.lastSequence++
 	m.hasServedOPA = m.hasServedOPA || !c.isAnonymous
 	position := m.current.Position
-	added := &offer{revision: revision{position.Cursor, m.runID, c.id, m.lastSequence, position.ClusterID}, snapshot: m.current, validUntil: m.getValidUntil()}
+	added := &offer{snapshot: m.current, validUntil: m.getValidUntil()}
+	added.revision = revision{position.Cursor, m.runID, c.id, m.lastSequence, position.ClusterID, max(added.validUntil.UnixMilli(), 0)}
 	if active != nil && active.revision.clusterID == position.ClusterID {
 		added.base = active
 	}
@@ -269,8 +276,8 @@ func (c *consumer) recordFailure(failure string) {
 // takeActivation returns what the agent reports to the cluster. It needs a current snapshot.
 func (m *machine) takeActivation(now time.Time) client.Activation {
 	m.removeMissing(now)
-	merged := client.Activation{Position: m.current.Position, ConsumerCount: m.countConsumers()}
-	m.maxReportedCount = max(m.maxReportedCount, merged.ConsumerCount)
+	m.updateReportedCount(now)
+	merged := client.Activation{Position: m.current.Position, ConsumerCount: m.reportedCount.encodeCount()}
 	for _, c := range m.consumers {
 		if !c.isAnonymous {
 			merged = delivery.MergeActivations(merged, m.getConsumerActivation(c))
@@ -278,6 +285,10 @@ func (m *machine) takeActivation(now time.Time) client.Activation {
 	}
 	if m.absentCount > 0 {
 		merged = delivery.MergeActivations(merged, client.Activation{Problem: m.describeMissing(m.inheritedValidUntil)})
+	}
+	if m.allowStale && !m.hasLocalCount && !now.After(m.inheritedValidUntil) {
+		problem := "with --allow-stale and no --data-dir, an unknown OPA may allow by its last bundle until " + formatTime(m.inheritedValidUntil)
+		merged = delivery.MergeActivations(merged, client.Activation{Problem: problem})
 	}
 	return merged
 }

@@ -23,8 +23,10 @@ type host struct {
 	*machine
 	now                        time.Time
 	snapshot                   *delivery.Snapshot
-	journalCount               int
+	journalCount, savedCount   int
 	lastConnectionID, runCount uint64
+	// isCutOff keeps the journal from saving a count.
+	isCutOff bool
 }
 
 func newHost() *host {
@@ -35,8 +37,14 @@ func newHost() *host {
 
 func (h *host) restartAgent(fixedCount int) {
 	h.runCount++
-	h.machine = newMachine(Options{Validity: testValidity, FixedCount: fixedCount, AllowStale: !h.snapshot.IsRegistered}, h.runCount, h.now)
+	options := Options{Validity: testValidity, FixedCount: fixedCount, AllowStale: !h.snapshot.IsRegistered, LocalCount: h.savedCount, SaveLocalCount: h.saveCount}
+	h.machine = newMachine(options, h.runCount, h.now)
 	h.advanceTime(0)
+}
+
+func (h *host) saveCount(count int) error {
+	h.savedCount = count
+	return nil
 }
 
 // advanceTime also renews the mirror's lease.
@@ -53,7 +61,10 @@ func (h *host) saveWrite() {
 
 func (h *host) reportActivation() client.Activation {
 	activation := h.takeActivation(h.now)
-	h.journalCount = activation.ConsumerCount
+	h.saveLocalCount(h.saveCount, h.now)
+	if !h.isCutOff {
+		h.journalCount = activation.ConsumerCount
+	}
 	h.advanceTime(0)
 	return activation
 }
@@ -196,6 +207,8 @@ func TestRestartedAgentWaitsForEachOfItsOPAs(t *testing.T) {
 	require.True(t, h.isConfirmed())
 
 	h.restartAgent(0)
+	require.False(t, h.isConfirmed(), "the bundles of both OPAs are valid")
+	h.advanceTime(2 * testValidity)
 	require.True(t, h.isConfirmed(), "--opa-count overrides the journal")
 }
 
@@ -221,9 +234,15 @@ func TestFixedCountForgetsAnOPAThatWasReplacedWhileItRan(t *testing.T) {
 	old, replacement := h.startOPA(t), h.startOPA(t)
 	h.saveWrite()
 	replacement.catchUp(t)
+	h.advanceTime(2 * testValidity)
 	require.False(t, h.isConfirmed())
 	old.closeConnection()
 	require.True(t, h.isConfirmed())
+	replacement.catchUp(t)
+	replacement.closeConnection()
+	h.saveWrite()
+	h.startOPA(t)
+	require.True(t, h.isConfirmed(), "without a surplus, a restart of OPA delays nothing")
 }
 
 func TestRejectedSnapshotIsReportedAndNotRepeatedAtOnce(t *testing.T) {
@@ -329,8 +348,9 @@ func TestNoOPAEverEnforcesLessThanTheAgentHasAcknowledged(t *testing.T) {
 }
 
 func TestRevisionIsTheFirstOfSeveralETags(t *testing.T) {
-	active := revision{cursor: 7, runID: 0xabc, consumerID: 0x1f, sequence: 12, clusterID: "4e-a1"}
+	active := revision{cursor: 7, runID: 0xabc, consumerID: 0x1f, sequence: 12, clusterID: "4e-a1", validUntilMillis: 9}
 	require.Equal(t, active, parseIfNoneMatch(`"`+active.String()+`", "6-abc-1f-11-4e-a1"`))
+	require.Equal(t, revision{6, 0xabc, 0x1f, 11, "4e-a1", 0}, parseRevision("6-abc-1f-11-4e-a1"))
 	require.Zero(t, parseIfNoneMatch(`"7-v1"`))
 }
 

@@ -2,6 +2,7 @@ package opa
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 )
 
@@ -15,14 +16,18 @@ type revision struct {
 	// sequence counts the offers of the process.
 	sequence  uint64
 	clusterID string
+	// validUntilMillis is the Unix time at which the bundle expires. It is 0 in a revision of 0.4.0.
+	validUntilMillis int64
 }
 
 func (r revision) String() string {
-	return fmt.Sprintf(revisionFormat, r.cursor, r.runID, r.consumerID, r.sequence, r.clusterID)
+	return fmt.Sprintf(revisionFormat+".%d", r.cursor, r.runID, r.consumerID, r.sequence, r.clusterID, r.validUntilMillis)
 }
 
 // parseRevision returns the zero value for text that no agent has made.
 func parseRevision(text string) (r revision) {
+	text, validUntil, _ := strings.Cut(text, ".")
+	r.validUntilMillis, _ = strconv.ParseInt(validUntil, 10, 64) // Without a number, the bundle counts as expired.
 	if _, err := fmt.Sscanf(text, revisionFormat, &r.cursor, &r.runID, &r.consumerID, &r.sequence, &r.clusterID); err != nil {
 		return revision{}
 	}

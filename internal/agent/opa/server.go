@@ -42,8 +42,11 @@ type Options struct {
 	Validity time.Duration
 	// FixedCount, unless negative, is the number of OPAs. By default it is the greatest number so far.
 	FixedCount int
-	// AllowStale is as in client.MirrorOptions.
+	// AllowStale lets a new OPA have a bundle before the journal counts it.
 	AllowStale bool
+	// SaveLocalCount durably stores the next process's LocalCount. If it is nil, AllowStale delays the first acknowledgement by Validity.
+	SaveLocalCount func(count int) error
+	LocalCount     int
 	// IsReadRefused reports whether the agent refuses local reads.
 	IsReadRefused func() bool
 	// Changed is notified when the result of TakeActivation may have changed.
@@ -98,14 +101,19 @@ func (s *Server) SetSnapshot(snapshot *delivery.Snapshot, registeredCount int) {
 func (s *Server) TakeActivation() client.Activation {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.machine.takeActivation(time.Now())
+	now := time.Now()
+	activation := s.machine.takeActivation(now)
+	if s.machine.saveLocalCount(s.options.SaveLocalCount, now) {
+		s.pollsChanged.Broadcast()
+	}
+	return activation
 }
 
 // MayHaveOPA reports whether an OPA is expected, or has received a bundle from this process.
 func (s *Server) MayHaveOPA() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.machine.expectedCount > 0 || s.machine.hasServedOPA
+	return s.machine.expectedCount > 0 || s.machine.absentCount > 0 || s.machine.hasServedOPA
 }
 
 func (s *Server) serveBundle(writer http.ResponseWriter, request *http.Request) {
