@@ -622,7 +622,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1074 to K1076](K1074-K1076-remaining-gaps-in-the-coverage.md): the removal of a stopped voter can lose history, or be blocked by a shared gap
 - [K1180](K1180-abandon-history-waives-every-check.md): giving up a dead voter's history also loses that of the running ones
 - [K1080, K1081](K1080-K1081-remaining-faults-of-receipts.md): edits inflate the receipt window, and a deleted schema refuses writes
-- [K1086, K1087](K1086-K1087-distant-agent-always-has-an-unknown-ttl.md): expiring keys stop a distant agent's validity and first files (open)
+- [K1086, K1087](K1086-K1087-distant-agent-always-has-an-unknown-ttl.md): expiring keys stop a distant agent's validity and first files
 - [K1054](K1054-heartbeat-timer-races-with-the-compressor.md): a call's heartbeat timer races with the choice of its compressor
 - [K1172](K1172-reserved-port-is-taken-for-udp.md): a test's reserved port is taken for UDP
 - [K1170](K1170-replicas-miss-the-notice-of-an-election.md): replicas miss the voters' stale notice in a slow election
@@ -635,3 +635,9 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1235](K1235-failed-comparison-is-called-saved.md): `apply` succeeds without a write if its second comparison fails
 - [K1236](K1236-reverted-writer-saves-a-failed-sync.md): a reverted writer saves a write whose sync failed (open)
 - [K1237](K1237-merged-prefixes-delay-other-keys.md): dead mirrors of over 64 prefixes delay the confirmations of other keys (open)
+- [K1120, K1121, K1126, K1210](K1120-K1121-K1126-K1210-restart-forgets-an-opa.md): a restarted agent forgets an OPA with a valid bundle
+- [K1122](K1122-full-volume-keeps-an-expired-file.md): a value that does not fit the volume keeps the files of expired keys
+- [K1123](K1123-renamed-agent-leaves-a-confirmation.md): a waiting confirmation omits a renamed agent
+- [K1124](K1124-traefik-settings-skip-the-check-of-routers.md): two settings of Traefik skip the check of its routers
+- [K1125](K1125-write-through-a-balancer-reaches-an-isolated-voter.md): behind a load balancer, a write reaches a voter that is cut off
+- [K1211](K1211-restore-rolls-back-the-opa-count.md): a restore rolls back an agent's number of OPAs (open)
