@@ -91,7 +91,7 @@ func TestConfirmedRevocationIsDeniedByTheNextRequest(t *testing.T) {
 	}
 	agent := c.startAgent("opa-agent", "--prefix", opaPrefix)
 	opas := []opaProcess{startOPA(t, agent.url), startOPA(t, agent.url, "--set=bundles.tidemark.persist=true")}
-	traefik := c.startTraefik("traefik-agent", traefikPrefix)
+	traefik := c.startTraefik()
 	opas[0].waitUntilReady()
 	opas[1].waitUntilReady()
 	c.allowUsers(users...)
@@ -202,7 +202,7 @@ func TestFaultOfAnAgentFailsTheConfirmation(t *testing.T) {
 
 func TestFaultOfTraefikFailsTheConfirmation(t *testing.T) {
 	c := startSecuredCluster(t)
-	traefik := c.startTraefik("traefik-agent", traefikPrefix)
+	traefik := c.startTraefik()
 	c.allowUsers("paused", "killed", "rejected")
 	requireDenied := func(user string) {
 		t.Helper()

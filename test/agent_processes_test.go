@@ -155,7 +155,7 @@ type traefikProcess struct {
 }
 
 // startTraefik runs Traefik and its agent with the shipped configuration and reload command. replacements is as in writeShippedFile.
-func (c *securedCluster) startTraefik(agentName, prefix string, replacements ...string) *traefikProcess {
+func (c *securedCluster) startTraefik(replacements ...string) *traefikProcess {
 	t := c.t
 	webAddress, pingAddress, directory, outputDirectory := testnode.ReserveAddress(t), testnode.ReserveAddress(t), t.TempDir(), t.TempDir()
 	configuration := writeShippedFile(t, "traefik/traefik.yml", directory,
@@ -167,7 +167,7 @@ func (c *securedCluster) startTraefik(agentName, prefix string, replacements ...
 	script, err := filepath.Abs("../deploy/traefik/reload-traefik")
 	require.NoError(t, err)
 	command := fmt.Sprintf(`%q %s kill -HUP "$(cat %q)"`, script, process.url, process.getPIDPath())
-	agent := c.startAgent(agentName, "--prefix", prefix, "--output-dir", outputDirectory, "--reload-command", command)
+	agent := c.startAgent("traefik-agent", "--prefix", traefikPrefix, "--output-dir", outputDirectory, "--reload-command", command)
 	return &traefikProcess{process.startProcess().waitUntilReady(), agent, serverProcess{t: t, url: "http://" + webAddress}}
 }
 

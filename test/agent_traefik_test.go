@@ -14,7 +14,7 @@ import (
 // K838.
 func TestDefinitionThatTraefikSkipsFailsTheConfirmation(t *testing.T) {
 	c := startSecuredCluster(t)
-	traefik := c.startTraefik("traefik-agent", traefikPrefix)
+	traefik := c.startTraefik()
 	c.allowUsers("admin", "revoked")
 	const key = traefikPrefix + "block.yml"
 	c.requireRejected("put "+key+` 'http: {routers: {admin: {rule: "Path(\"/block\")", service: noop@internal}}}'`, "traefik-agent", "http.routers.admin differs")
@@ -41,7 +41,7 @@ func TestTraefikSettingsDoNotSkipTheCheckOfRouters(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startSecuredCluster(t)
-			c.startTraefik("traefik-agent", traefikPrefix, "api:\n", testCase.setting)
+			c.startTraefik("api:\n", testCase.setting)
 			c.runScript(exitSuccess, "tidemark put "+traefikPrefix+"block.yml 'http: {routers: {block: {rule: Invalid, service: noop@internal}}}'")
 			testnode.WaitUntil(t, "the agent reports: "+testCase.problem, func() bool {
 				return strings.Contains(c.runScript(exitSuccess, "tidemark fleet"), testCase.problem)
