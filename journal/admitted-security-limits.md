@@ -4,7 +4,7 @@ Each of these was a caveat of the manual, or a tester's lead. This entry says wh
 
 | Limit | Result |
 |---|---|
-| Calls between nodes have no limits for each caller | [K953](bugs/K953-replica-key-exhausts-a-voters-memory.md). Denied and revoked callers, and removers, are limited ([K854](bugs/K854-revoked-key-exhausts-memory.md)) |
+| Calls between nodes have no limits for each caller | [K953](bugs/K953-replica-key-exhausts-a-voters-memory.md) bounds the memory of replicas' calls. Denied and revoked callers, and removers, are limited ([K854](bugs/K854-revoked-key-exhausts-memory.md)) |
 | `--max-connection-age` spares a proxy | Fixed: [K954](bugs/K954-connection-age-spares-a-proxy.md) |
 | Schemas displace revocations from the audit trail | Fixed: [K955](bugs/K955-schemas-displace-revocations.md) |
 | An empty `client_ca_file` keeps its CA | Fixed: [K951](bugs/K951-empty-client-ca-file-keeps-its-ca.md) |

@@ -1,6 +1,6 @@
 # K1026: a joiner whose copy outlasts the retention never completes
 
-**Open.** It is the rest of [K867](K867-lagging-replica-gets-whole-values.md).
+**Fixed in part.** It is the rest of [K867](K867-lagging-replica-gets-whole-values.md).
 
 **Found by** a tester, on ca5a643b. On bde1430 the joiner was not ready after 153 s either.
 
@@ -9,8 +9,13 @@
 **Cause.** An edit of a base that the joiner lacks travels whole, so the joiner lags by up to the time of a full copy. Past its trim point the source has the delta, but not its result.
 The joiner cannot decode it and takes another snapshot, and the edits in the meantime have replaced the values that it had copied.
 
-**No fix was tried.** The source would have to retain the history for a whole copy, which has no bound, or the joiner would have to apply a batch without some of its values, which the hash chain covers.
+**Fix.** A joiner that keeps reading now pins its backlog. Before, it pinned nothing while the delta log had that backlog, although it needs whole values.
+The pin may exceed twice the retention's bytes by as much as then remains spare on the disk. It keeps the limits on changes and age of the other pins, which bound the memory.
 
-**Workaround.** Raise the source's retention until it covers the copy.
+**Result.** In the scenario `K1026` of `experiments/overload`, a replica joins 18 MB on 8 Mbit/s, with a retention of 5 MiB. In three alternating runs it was incomplete after 80 s and four snapshots before, and is now live after 25, 26 and 24 s.
 
-**Test.** `subscription.TestJoinerBehindTheTrimPointContinuesWithoutABase` is expected to fail.
+**Cost.** While a joiner lags, its source uses up to half of its spare disk space. An etcd `Compact` waits for that pin as for the others, and a purge does not.
+
+**What remains.** A copy that outlasts those limits still never completes. Only a joiner that applies a batch without some of its values would need no history, and the hash chain covers those values.
+
+**Tests.** `subscription.TestSourceRetainsAJoinersBacklogWhileItsDiskHasSpace`. `subscription.TestJoinerBehindTheTrimPointContinuesWithoutABase` is still expected to fail.

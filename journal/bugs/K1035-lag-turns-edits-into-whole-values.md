@@ -12,6 +12,9 @@ The feed then carries small deltas whatever the lag, so the lag ends. It needs n
 
 Encoding against the node's pending writes was rejected. A delta must name a saved version, and a pending write may be refused.
 
+**Result.** The scenario `K1035` of `experiments/overload` ran three times with each build, alternately, on four cores that other work shared. Before, the relay was still behind 45 s after a burst of 20 MB in each run, and saved a fifth of its writes. A fourth run recovered after 45 s.
+After, it was current within 30, 30 and 45 s. Until then it refused thousands of writes, and had 0, 807 and 1,910 unknown ones.
+
 **Cost.** The writer looks up each whole value of 2 KiB or more, outside its lock, and tries one base if the key has just changed.
 While it lags, the node still sends whole values toward the writer, and may refuse some of its clients' writes for that.
 

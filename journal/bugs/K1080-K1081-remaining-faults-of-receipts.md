@@ -13,6 +13,16 @@ The exact size in transit was rejected: a batch is compressed across its entries
 
 **Fix of K1081.** The writer keeps one bit for each write that it has answered with "the schemas changed", beside the bit that detects a duplicate. That replaces the second evaluation of the schemas.
 
+**Results.** These are the scenarios of `experiments/overload`, on four cores of a busy machine. The builds alternated, mostly beside a second cluster.
+
+| Three runs | Before | After |
+|---|---|---|
+| K1080: unknown writes in 45 s | 2,834; 6,169; 8,923 | 0 (in 30 s); 0; 1,604 |
+| K1081: writes refused as unavailable | 60; 83; 69 | 0; 0; 0 |
+
+The replica refuses the excess as overloaded instead, and a saved write takes up to 9 to 14 s. In the run with unknown writes, the feed carried only 370 writes/s at the end, against about 600 in the others.
+With three clusters on those cores, both builds, the control and bde1430 all had thousands of unknown writes.
+
 **Cost.** One more size computation for each forwarded write. The simulator's links charge uncompressed sizes, so it now tells its sessions that measure.
 
 **Tests.** `forward.TestReceiptWindowCountsEditsAtTheirSizeOnTheLink` and `sim.TestLaggingNodeKeepsTheValuesThatItMustValidateAgain`.

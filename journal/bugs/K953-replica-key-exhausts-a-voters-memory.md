@@ -1,7 +1,5 @@
 # K953: a valid replica's key can exhaust a node's memory
 
-**Open.**
-
 **Found by** `test.TestCostliestRequestsStayWithinAMemoryCap`. The manual already said that calls between nodes have no limits for each caller.
 
 **How it shows.** One request of 6 MB with 3 million empty elements makes a voter allocate 440 MB, in `Fleet/SendReports` and `Fleet/ForwardRegistration`, and about 200 MB in `Replication/Attach` and `ReadValues`.
@@ -9,7 +7,20 @@ Any number of them can run at once. A revocation ends it ([K854](K854-revoked-ke
 
 **Cause.** Calls between nodes are exempt from admission, so that no client's load can refuse them. Only `Forwarding/Forward` measures a message before it decodes it.
 
-**Why it is open.** No fix was built. Measuring each message would cut the factor of 70 to about 4, but the key's holder could still send a thousand unfinished messages, which gRPC buffers.
-Bounding those means metering the connections of replicas, which bypass gRPC's reader, and choosing one to close among thousands that share the name. A wrong choice there cuts off a healthy region.
+**Fix.** The mechanism that bounds clients' messages in transit now has a second instance, of 512 MiB, for the calls between nodes that a replica's certificate makes. It counts each connection and call, unread requests, decoded requests and unsent responses.
+A request is measured before it is decoded, and may have 524,288 fields. A forwarded request is compressed, so it is measured while it is decoded, by at most one goroutine for each processor. It counts, with its decoded values, until it is ordered.
 
-**Test.** The subtest `replica`, which is expected to fail.
+No call is refused. Beyond the limit, the node closes a connection of the caller that holds the most, and a caller is a certificate's name at one IP address. With the name alone, the victim would be the fleet's busiest healthy connection.
+A limit for each host without a total was rejected, because it bounds nothing for a key that is used from many hosts.
+
+**The same mistake elsewhere.** Two errors quoted the whole cluster ID of a request, which made `History/ReadArchive` allocate 142 MB.
+
+**Cost.** One more pass over each request other than a forwarded one, and a few locks for each message. This was not timed by itself.
+
+**What remains.**
+
+- A connection counts as 16 KiB and a call as 8 KiB, which is about a third of their memory. A response counts as at most 2 MiB, so that a small relay can send the largest batch.
+- A key that is used from more hosts than the fleet has, or from behind the fleet's proxy, can get healthy connections closed. They reconnect.
+- CPU time and file descriptors are not bounded. Voters and administrators are trusted.
+
+**Tests.** `server.TestReplicaHostThatHoldsTheMostIsDisconnected`, `server.TestFinishedMessagesOfAReplicaHoldNoMemory`, and the subtest `replica` of `test.TestCostliestRequestsStayWithinAMemoryCap`.
