@@ -601,7 +601,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1019](K1019-relay-stays-on-a-slow-voter.md): a relay with a backlog stays on a voter whose path has become slow
 - [K1023, K1025](K1023-K1025-delta-files-fill-the-disk.md): delta files fill a disk for good, and voters erase their history to make room for them
 - [K1024](K1024-replay-costs-more-than-a-snapshot.md): on a narrow link, a replica replays 40 times the bytes of a snapshot
-- [K1026](K1026-joiner-outlasts-the-retention.md): under edits, a joiner whose copy outlasts the retention never completes (open)
+- [K1026](K1026-joiner-outlasts-the-retention.md): under edits, a joiner whose copy outlasts the retention never completes (fixed in part)
 - [K1073](K1073-slow-voter-fills-its-disk.md): a voter whose compaction falls behind fills its disk, and does not recover
 - [K1046](K1046-cut-off-migration-prints-no-lag.md): `migrate-etcd` prints a lag of 0 while its node is cut off
 - [K1049](K1049-upgrade-ignores-evicted-nodes.md): with `max-staleness`, `admin upgrade` succeeds beside a silent node of an earlier release
