@@ -16,4 +16,7 @@ A deletion that the agent first sees in the last second of the TTL or later, as 
 An etcd lease has no end that the agent knows, so any deletion of such a key counts as its end. So does any deletion after a restart on a file system that loses the access time.
 A temporary key that is overwritten while the records are rejected keeps its earlier value, like every other key. That write's confirmation fails.
 
+**Second reading.** The limits hold for as long as a mirror receives only net changes. An agent that has missed the history sees the same two states whether the key expired or a transaction deleted it, and the right results differ.
+The same holds for a [shortened TTL](K1017-expiry-beside-an-invalid-key-keeps-the-file.md). That is no proof that no fix exists: a deletion could carry its cause, for as long as the node has the history. It needs a change of the mirror's protocol, and has not been tried.
+
 **Test.** `files.TestInvalidKeyDoesNotKeepTheFileOfAnEndedKey`, `files.TestKeyThatIsDeletedBesideAnInvalidKeyKeepsItsFileBeyondItsTTL` and `delivery.TestRestoredRecordInheritsItsDeadline`. `files.TestLateDeletionBesideAnInvalidKeySplitsNoTransaction` is expected to fail.

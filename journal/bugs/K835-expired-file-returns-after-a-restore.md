@@ -20,6 +20,11 @@ This file also claimed that a stored expiry time could not help, because a lease
 
 **What no fix can cover.** The files of an agent that is down stay, because no process is there to remove them, and its confirmations fail.
 
-**What remains.** An agent that starts during a suspension keeps a file whose deadline has already passed, because a past access time may be that of a read. Its confirmations fail until `resume-ttls`. A deadline that is stored apart from the access time would fix this.
+**Third fix.** A file whose deadline had passed before the start stayed, because a past access time may be that of a read. The deadline now has a fixed fraction of a millisecond, which a read has once in a million times.
+In a suspension the agent removes such a file with its first view. Without a view it waits 10 s first, so that an ordinary restart does not briefly remove a key that has been put again.
+If the first copy takes longer, such a key lacks its file until then, as it would in a running agent that is cut off. So does any key with a TTL if the wall clock is far ahead at the start.
 
-**Tests.** `test.TestRestartedAgentWritesNoNewFileOfASuspendedKey`, `delivery.TestRestoreNeitherReturnsAnEndedKeyNorExtendsATTL` and `delivery.TestConsumersRetainTheirValueOfASuspendedKeyUntilItsDeadline`. The last step of `files.TestRestartedAgentReadsTheDeadlineOfAFile` is expected to fail.
+**What remains.** A read erases the deadline under `strictatime`, and under `relatime` from a day after it. A file system with coarse times loses the fraction. Such a file stays as before.
+A deadline that is stored apart from the access time, as in an extended attribute, would fix this, and has not been tried.
+
+**Tests.** `test.TestRestartedAgentWritesNoNewFileOfASuspendedKey`, `delivery.TestRestoreNeitherReturnsAnEndedKeyNorExtendsATTL` and `delivery.TestConsumersRetainTheirValueOfASuspendedKeyUntilItsDeadline`. `files.TestFileThatHasExpiredBeforeTheStartEndsWithoutASnapshot` shows the third fix. The last step of `files.TestRestartedAgentReadsTheDeadlineOfAFile` is expected to fail.

@@ -14,4 +14,7 @@ A tester then found three more: an unknown top-level name, an invalid certificat
 **Cost.** Each reload runs one more program and three requests. Confirmations fail for Go templates, whose result depends on Traefik's environment.
 A Traefik without `api`, as in the earlier `traefik.yml`, still works, but then an invalid rule or middleware is not detected.
 
+**Second reading.** The script can learn of a load only through Traefik's API and its routes, and the remaining errors are in neither. Parsing the log would depend on its level, format and destination, which the agent does not know.
+Each such error can be added to `check-traefik`, including the server without a port. That is unfinished work, not an impossibility; only a complete list is out of reach, since it changes with Traefik's version.
+
 **Tests.** `traefik.TestFileThatTraefikWouldSkipIsNamed` and `test.TestDefinitionThatTraefikSkipsFailsTheConfirmation`, whose last step is expected to fail.

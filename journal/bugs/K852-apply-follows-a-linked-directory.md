@@ -20,4 +20,7 @@ Now any directory that contains the working directory is refused, also by its ab
 **Open.** A job that starts in a linked directory and runs `apply rules` still publishes a directory of that name elsewhere on the machine, if one exists. The process sees exactly what a user sees who runs that command there on purpose.
 Only accepting no file that git does not track would close it, which excludes generated files and trees without git. `filetree.TestListRefusesASubdirectoryOfALinkedWorkingDirectory` is expected to fail.
 
+**Second reading.** The argument holds. After the runner's `chdir`, the kernel keeps only the target, so the working directory, its parents and the arguments equal those of a deliberate run there.
+Only the runner's own variables, such as `GITHUB_WORKSPACE`, could differ. A check of those would cover the runners that it names, and would refuse a deliberate run outside the workspace.
+
 **Test.** `filetree.TestListRefusesALinkInThePathOfTheDirectory`.

@@ -11,4 +11,7 @@ A partial fix exists, and is not implemented. `/proc/net/tcp` and `sock_diag` gi
 Only a process with OPA's UID, or a caller beyond the namespace, is indistinguishable from a restarted OPA without a secret that the operator gives to both programs.
 The Unix socket does not help here. A trial showed that OPA 1.22.4 accepts `unix://` only in `http.send`, and not for a service. The manual therefore names the network namespace as the boundary.
 
+**Second reading.** The argument holds for a process with OPA's UID: a restarted OPA brings no state, so such a caller can send the same bytes. It does not hold for other users, for whom the check of the UID remains untried.
+The replacement is now immediate only under `--opa-count`, and only if the agent has not seen the caller beside the real OPA. Otherwise it waits until that OPA's bundle has expired.
+
 **Tests.** `opa.TestCallerCannotDeriveTheRevisionOfAnOPAFromItsOwn`. `opa.TestCallerThatPosesAsAnOPAReplacesNoDisconnectedOne` is expected to fail.

@@ -22,6 +22,9 @@ import (
 // retryDelay follows a failure, unless the records change. It is also the interval at which the directory is checked.
 const retryDelay = time.Second
 
+// overdueFileDelay is how long a file whose TTL has ended before Open waits for the first snapshot, since its key may have been put again.
+const overdueFileDelay = 10 * time.Second
+
 // Options configures an Output.
 type Options struct {
 	// Directory is an absolute path.
@@ -39,7 +42,7 @@ type Output struct {
 	snapshotChanged   syncutil.Wakeup
 	hasFiles          atomic.Bool
 	hasInheritedFiles bool
-	// inheritedDeadlines has the TTLDeadline of each file of an earlier process, if that was in the future at Open. It is immutable.
+	// inheritedDeadlines has the TTLDeadline of each file of an earlier process, or the end of overdueFileDelay if that had passed at Open. It is immutable.
 	inheritedDeadlines map[string]int64
 	// directory, needsReload and switched, the latest snapshot that its link has named, belong to Run.
 	needsReload bool
@@ -66,18 +69,15 @@ func Open(options Options) (*Output, error) {
 	}
 	if now := time.Now(); opened.loadRecords() == nil && opened.records != nil { // The first snapshot replaces an unreadable tree.
 		opened.records.ScanPrefix("", func(record *recordset.Record) bool {
-			if hasFutureDeadline(record, now) {
+			if record.TTLDeadline > now.UnixMilli() {
 				o.inheritedDeadlines[record.Key] = record.TTLDeadline
+			} else if record.TTLDeadline != 0 {
+				o.inheritedDeadlines[record.Key] = now.Add(overdueFileDelay).UnixMilli()
 			}
 			return true
 		})
 	}
 	return o, nil
-}
-
-// hasFutureDeadline reports whether the access time of a file is the end of a TTL. A past one may be that of a read.
-func hasFutureDeadline(file *recordset.Record, now time.Time) bool {
-	return file.HasLease && file.TTLDeadline > now.UnixMilli()
 }
 
 // Close follows the end of Run, and leaves the files.
@@ -90,7 +90,7 @@ func (o *Output) HasFiles() bool { return o.hasFiles.Load() }
 func (o *Output) HasInheritedFiles() bool { return o.hasInheritedFiles }
 
 // ReadRecord returns the current tree's file of key with version 0, or nil if it has no readable one.
-// TTLDeadline is 0 unless it is in the future, or was at Open.
+// TTLDeadline is 0 if a read has replaced it before Open.
 func (o *Output) ReadRecord(key string) *recordset.Record {
 	filePath := filepath.Join(o.options.Directory, currentName, key)
 	info, err := os.Lstat(filePath)
@@ -98,7 +98,7 @@ func (o *Output) ReadRecord(key string) *recordset.Record {
 		return nil
 	}
 	record := newFileRecord(key, info)
-	if !hasFutureDeadline(record, time.Now()) {
+	if record.TTLDeadline == 0 {
 		record.TTLDeadline = o.inheritedDeadlines[key]
 	}
 	if record.Value, err = os.ReadFile(filePath); err != nil {

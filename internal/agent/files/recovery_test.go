@@ -230,7 +230,35 @@ func TestRestartedAgentReadsTheDeadlineOfAFile(t *testing.T) {
 		return nil
 	}
 	require.NoError(t, checkDeadline(time.Hour))
-	knownbug.ExpectFailure(t, "K835", checkDeadline(-time.Hour), "TTLDeadline is 0,")
+	require.NoError(t, checkDeadline(-time.Hour))
+
+	require.NoError(t, d.root.Chtimes("current/ban", time.Now().Add(-time.Minute).Truncate(time.Second), time.Time{})) // As after a read with strictatime.
+	var err error
+	if (&Output{options: Options{Directory: d.path}}).ReadRecord("ban").TTLDeadline == 0 {
+		err = errors.New("a read has erased the deadline")
+	}
+	knownbug.ExpectFailure(t, "K835", err, "erased the deadline")
+}
+
+// K835.
+func TestFileThatHasExpiredBeforeTheStartEndsWithoutASnapshot(t *testing.T) {
+	options, startTime := Options{Directory: t.TempDir()}, time.Now()
+	require.NoError(t, writeInheritedTree(options.Directory, newBanSnapshot(startTime.Add(-time.Hour).UnixMilli())))
+	output, err := Open(options)
+	require.NoError(t, err)
+	defer output.Close()
+	require.GreaterOrEqual(t, output.inheritedDeadlines["ban"], startTime.Add(overdueFileDelay).UnixMilli())
+	output.inheritedDeadlines["ban"] = 1 // The delay has passed.
+	require.NoError(t, output.deliverSnapshot(t.Context(), nil))
+	require.NoFileExists(t, filepath.Join(options.Directory, currentName, "ban"))
+}
+
+// K1212.
+func TestKeyThatGetsALeaseLosesItsDeadline(t *testing.T) {
+	d := openTestDirectory(t, t.TempDir())
+	require.NoError(t, d.switchTree(newBanSnapshot(time.Now().Add(time.Hour).UnixMilli())))
+	require.NoError(t, d.switchTree(newBanSnapshot(0)))
+	require.Zero(t, (&Output{options: Options{Directory: d.path}}).ReadRecord("ban").TTLDeadline)
 }
 
 // K836.

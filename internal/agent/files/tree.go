@@ -25,6 +25,8 @@ const (
 	// temporaryFileMode tells the next process which keys have a TTL or a lease. The access time of such a file is the end of its TTL.
 	temporaryFileMode = 0o444
 	ownerWriteMode    = 0o200
+	// deadlineMark is added to that end, which is in whole milliseconds. It tells a past deadline from the time of a read.
+	deadlineMark = 835_357 * time.Nanosecond
 )
 
 // fileStamp identifies the file that this process has written for a version of a key. The trees share that file through hard links.
@@ -142,8 +144,8 @@ func (u *treeUpdate) addFile(record *recordset.Record, filePath, existingPath st
 			return err
 		}
 	}
-	if record.TTLDeadline != 0 {
-		_ = u.root.Chtimes(filePath, time.UnixMilli(record.TTLDeadline), time.Time{}) // Without it, the next process takes any deletion for the end of the TTL.
+	if record.HasLease { // A linked file may have the deadline of an earlier version.
+		_ = u.root.Chtimes(filePath, time.UnixMilli(record.TTLDeadline).Add(deadlineMark), time.Time{}) // Without it, the next process takes any deletion for the end of the TTL.
 	}
 	info, err := u.root.Lstat(filePath)
 	if err == nil {
@@ -164,9 +166,14 @@ func (u *treeUpdate) syncChanges() error {
 	return cmp.Or(errs...)
 }
 
-// newFileRecord returns the record of a file without its value.
+// newFileRecord returns the record of a file without its value. TTLDeadline is 0 if the access time may be that of a read.
 func newFileRecord(key string, info fs.FileInfo) *recordset.Record {
-	return &recordset.Record{Key: key, HasLease: info.Mode()&ownerWriteMode == 0, TTLDeadline: info.Sys().(*syscall.Stat_t).Atim.Nano() / int64(time.Millisecond)}
+	record, accessTime := &recordset.Record{Key: key, HasLease: info.Mode()&ownerWriteMode == 0}, time.Unix(info.Sys().(*syscall.Stat_t).Atim.Unix())
+	isMarked := time.Duration(accessTime.Nanosecond())%time.Millisecond == deadlineMark
+	if record.HasLease && (isMarked || accessTime.After(time.Now())) {
+		record.TTLDeadline = accessTime.UnixMilli()
+	}
+	return record
 }
 
 // readRecords returns the files of a tree that an earlier process has written, with version 0.
