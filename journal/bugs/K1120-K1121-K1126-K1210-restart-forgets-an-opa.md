@@ -24,3 +24,5 @@ The surplus is in the upper 16 bits of the existing count, so nodes of 0.4.0 sto
 Without `--opa-count`, a restarted OPA waits for one write before its first bundle. An agent that is downgraded to 0.4.0 while the journal has a surplus expects over 65,000 OPAs, and fails confirmations until it gets `--opa-count`.
 
 **Tests.** Those in `internal/agent/opa/count_test.go`. Two earlier tests expected `--opa-count` to forget an OPA with a valid bundle at once, and now wait for its expiry.
+
+The original script of K832 starts an agent with `--allow-stale` and no directory, so its setup now meets the last of those delays. It needs `--data-dir` on that agent, and no other change.

@@ -641,3 +641,4 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1124](K1124-traefik-settings-skip-the-check-of-routers.md): two settings of Traefik skip the check of its routers
 - [K1125](K1125-write-through-a-balancer-reaches-an-isolated-voter.md): behind a load balancer, a write reaches a voter that is cut off
 - [K1211](K1211-restore-rolls-back-the-opa-count.md): a restore rolls back an agent's number of OPAs (open)
+- [K1212](K1212-leased-file-keeps-an-earlier-deadline.md): the file of a key that gets a lease keeps its earlier deadline
