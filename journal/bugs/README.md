@@ -642,3 +642,5 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1125](K1125-write-through-a-balancer-reaches-an-isolated-voter.md): behind a load balancer, a write reaches a voter that is cut off
 - [K1211](K1211-restore-rolls-back-the-opa-count.md): a restore rolls back an agent's number of OPAs (open)
 - [K1212](K1212-leased-file-keeps-an-earlier-deadline.md): the file of a key that gets a lease keeps its earlier deadline
+- [K1101](K1101-first-proof-hides-keys-early.md): a replica that reconnects after a failover, or joins, hides keys up to 520 ms early
+- [K1238](K1238-starting-node-logs-a-false-denial.md): a starting node logs a denial for the watch of a client that has the grant

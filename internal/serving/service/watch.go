@@ -132,7 +132,10 @@ func (s *Service) OpenWatch(ctx context.Context, options WatchOptions, onReady f
 func (s *Service) openWatch(ctx context.Context, options WatchOptions, onReady func(), canReplay bool) (*Watch, error) {
 	access := s.getAccess(ctx, options.IsEmbedded)
 	serving := s.GetServingState()
-	if err := cmp.Or(serving.Refusal, s.checkClusterID(options.ClusterID), checkReadable(access, options.Keys), serving.CheckRange(options.Keys)); err != nil {
+	if err := cmp.Or(serving.Refusal, s.checkClusterID(options.ClusterID)); err != nil {
+		return nil, err // checkReadable would record a denial, by grants that may be missing or another cluster's.
+	}
+	if err := cmp.Or(checkReadable(access, options.Keys), serving.CheckRange(options.Keys)); err != nil {
 		return nil, err
 	}
 	watch := &Watch{ctx: ctx, service: s, format: options.Format, access: access, keys: options.Keys, onReady: onReady}
@@ -237,7 +240,10 @@ func (w *Watch) advanceCursor(update *Update, targetCursor uint64) error {
 // checkAllowed precedes each update, because permissions can be withdrawn while a watch runs.
 func (w *Watch) checkAllowed() error {
 	serving := w.service.GetServingState()
-	return cmp.Or(serving.Refusal, w.access.CheckRead(w.keys), serving.CheckRange(w.keys))
+	if serving.Refusal != nil {
+		return serving.Refusal
+	}
+	return cmp.Or(w.access.CheckRead(w.keys), serving.CheckRange(w.keys))
 }
 
 // getUnreadSpan returns a span that holds every undelivered change through targetCursor.

@@ -27,6 +27,8 @@ const (
 	driftDivisor = 1000
 	// maxEarlyExpiry is how far the bounds may differ for the upper one to end a key. It exceeds a round trip to the writer.
 	maxEarlyExpiry = lease.MaxEarlyExpiry
+	// negligibleUncertainty is how far the bounds may differ for the upper one to end a key after any proof. It covers the drift of 10 s.
+	negligibleUncertainty = lease.Second / 50
 	// roundingMargin exceeds what a mirror's bounds can lose of their distance, when they are moved to other times.
 	roundingMargin = lease.Second / 100
 )
@@ -93,6 +95,9 @@ type Estimator struct {
 	bestArrival atomic.Pointer[arrival]
 	// latestProof is the ProvenAt of the latest sample, whether or not that has tightened the bound.
 	latestProof atomic.Int64
+	// firstProofTime is when the node had its first proof since its start or the latest outage. That proof may have
+	// waited for a connection or a backlog, so only a later one than this time gives the usual upper bound.
+	firstProofTime atomic.Int64
 	// restored is the sample of the previous process, or nil.
 	restored *Sample
 }
@@ -142,9 +147,13 @@ func (e *Estimator) HasSample(head *store.Head) bool { return e.best.Load().belo
 // ObserveHead takes note that the store had head at the elapsed time now.
 func (e *Estimator) ObserveHead(now time.Duration, head *store.Head) {
 	best, downtime := e.bestArrival.Load(), lease.GetDowntime(head.State)
+	outageTime := best.getOutageTime(now, head, downtime)
+	if start := int64(max(outageTime, 1)); e.firstProofTime.Load() < start && e.latestProof.Load() >= start {
+		e.firstProofTime.Store(int64(now))
+	}
 	uptime, isKnown := best.projectUptime(now, head, downtime)
 	if !isKnown || uptime < head.Uptime {
-		e.bestArrival.CompareAndSwap(best, &arrival{head.ClusterID, now, head.Uptime, downtime, best.getOutageTime(now, head, downtime)})
+		e.bestArrival.CompareAndSwap(best, &arrival{head.ClusterID, now, head.Uptime, downtime, outageTime})
 	}
 }
 
@@ -186,9 +195,10 @@ func (e *Estimator) GetInterval(now time.Duration, head *store.Head) lease.TTLTi
 	return bounds
 }
 
-// computeBounds also reports whether the bounds differ, and every proof precedes the arrival of the latest outage that head records.
+// computeBounds also reports whether the bounds differ by over negligibleUncertainty, and the node lacks two successive proofs since its
+// start or the arrival of the latest outage that head records. The sample of the previous process stands for those since the start.
 func (e *Estimator) computeBounds(now time.Duration, head *store.Head) (_ lease.TTLTimestamp, precedesOutage bool) {
-	latestProof, arrived := time.Duration(e.latestProof.Load()), e.bestArrival.Load()
+	latestProof, firstProofTime, arrived := e.latestProof.Load(), e.firstProofTime.Load(), e.bestArrival.Load()
 	sample, downtime := e.findSample(head), lease.GetDowntime(head.State)
 	uptime, _ := arrived.projectUptime(now, head, downtime)
 	lower := downtime.ReadClock(max(uptime, head.Uptime)).Time
@@ -196,7 +206,9 @@ func (e *Estimator) computeBounds(now time.Duration, head *store.Head) (_ lease.
 		return lease.TTLTimestamp{Time: lower, IsLowerBound: true}, false
 	}
 	upper := sample.projectClock(now, head, downtime)
-	precedesOutage = upper.Time > lower && latestProof < arrived.getOutageTime(now, head, downtime)
+	outageTime := arrived.getOutageTime(now, head, downtime)
+	isSettled := outageTime == 0 && sample == e.restored || firstProofTime >= int64(max(outageTime, 1)) && latestProof >= firstProofTime
+	precedesOutage = upper.Time > lower+negligibleUncertainty && !isSettled
 	return lease.TTLTimestamp{Time: lower, IsLowerBound: upper.IsLowerBound, Uncertainty: upper.Time - lower}, precedesOutage
 }
 

@@ -188,6 +188,29 @@ func TestShortOutageEndsNoKeyEarly(t *testing.T) {
 	require.Equal(t, lease.TTLTimestamp{Time: 6700}, estimator.GetInterval(now, resumed))
 }
 
+func TestDelayedFirstProofEndsNoKeyEarly(t *testing.T) {
+	const delay, roundTrip = 500 * time.Millisecond, 50 * time.Millisecond
+	for _, hasOutage := range []bool{false, true} {
+		var estimator Estimator
+		downtime, now := lease.Downtime{Total: 700, Epoch: 2}, 4*time.Second
+		if hasOutage {
+			before := newHead(5*time.Second, lease.Downtime{Epoch: 2})
+			estimator.ObserveProof(time.Second, before)
+			estimator.ObserveHead(time.Second, before)
+			estimator.ObserveHead(now-time.Second, newHead(6300*time.Millisecond, downtime))
+		}
+		head := newHead(7300*time.Millisecond, downtime)
+		estimator.ObserveProof(now-delay, head)
+		estimator.ObserveHead(now, head)
+		require.Equal(t, lease.TTLTimestamp{Time: 8000, Uncertainty: 500}, estimator.EstimateBounds(now, head))
+
+		head = newHead(7300*time.Millisecond+roundTrip, downtime)
+		estimator.ObserveProof(now, head)
+		estimator.ObserveHead(now+roundTrip, head)
+		require.Equal(t, lease.TTLTimestamp{Time: 8100}, estimator.EstimateBounds(now+roundTrip, head))
+	}
+}
+
 func TestBothBoundsAdvanceOnACutOffNode(t *testing.T) {
 	var estimator Estimator
 	head := newHead(5*time.Second, lease.Downtime{Epoch: 2})
