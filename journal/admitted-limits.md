@@ -45,7 +45,7 @@ A reviewer who had written none of the arguments for L1, L3, L7, L9, W1, W3, W4,
 | S5 | A reader's idle agent fails the confirmations of its prefix | [No promise breaks](admitted-security-limits.md): that answer is true |
 | S6 | With three or five voters, a revoked voter's key copies a fenced voter | No fix exists: the thief sends what a recovering quorum sends ([K161](bugs/K161-revoked-administrator-reads-fenced-node.md)). Four and six voters are not affected |
 | S7 | A revoked node's key poses as a server; a cut-off node keeps old grants | No promise breaks. A client could learn a revocation only from a server, which the thief controls, and no message reaches a cut-off node. The revocation's confirmation fails, and a staleness bound ends the grant ([K24](bugs/K024-revocation-gaps.md)) |
-| S8 | False lag reports slow bulk writes; calls between nodes have no limits | For the reports [no promise breaks](admitted-security-limits.md). The missing limits are [K854](bugs/K854-revoked-key-exhausts-memory.md) and [K953](bugs/K953-replica-key-exhausts-a-voters-memory.md) |
+| S8 | False lag reports slow bulk writes; calls between nodes have no limits | For the reports [no promise breaks](admitted-security-limits.md). The memory of those calls is now bounded: [K854](bugs/K854-revoked-key-exhausts-memory.md), [K953](bugs/K953-replica-key-exhausts-a-voters-memory.md) |
 | S9 | An author displaces its own audit entries; changes of the voters are not audited | [No promise breaks](admitted-security-limits.md). Schemas displaced revocations, which is fixed: [K955](bugs/K955-schemas-displace-revocations.md) |
 | S10 | Each manager that fills its quota halves what remains | [No fix exists](admitted-security-limits.md) for any number of managers. Fixed for one: [K890](bugs/K890-manager-of-many-prefixes-blocks-another.md) |
 | S11 | A reverted node repeats the nonces of its datagrams | No promise covers it. Its TLS connections repeat theirs too, so another cipher for datagrams would not close it ([review](second-reading.md)) |
@@ -53,7 +53,7 @@ A reviewer who had written none of the arguments for L1, L3, L7, L9, W1, W3, W4,
 | S13 | `--max-connection-age` spares a proxy | Fixed: [K954](bugs/K954-connection-age-spares-a-proxy.md) |
 | S14 | `embed` adds `/debug/` handlers to the default mux | [No promise breaks](admitted-security-limits.md): its dependencies do that, and show no key |
 | | **Crashes, hangs and outages** | |
-| H1 | Concurrent large deletes cause a failover | Open: [K37](bugs/K037-one-client-blocks-others.md) |
+| H1 | Concurrent large deletes cause a failover | Fixed: [K37](bugs/K037-one-client-blocks-others.md). Nine rounds without a failover are its only evidence |
 | H2 | Writes stop when one of six voters reboots while two are down | No promise breaks, since promise 5 allows refusals. Three voters are then down or cannot prove their disks current, and counting the rebooted one would lose writes with a restored disk ([analysis](caveats.md), X9) |
 | H3 | Rare cold starts wait for an operator | No promise breaks, and the wait loses nothing. For four and six voters it is still [unproved](second-reading.md) that no rule could shorten it |
 | H4 | Syncs of 1.3 to 1.5 s stop writes for about 30 s | No promise breaks, since promise 5 allows refusals in a storage failure. Not improved ([K303](bugs/K303-handover-loop-with-slow-disks.md), [K336](bugs/K336-slow-voter-connects-the-others.md)) |
@@ -85,7 +85,7 @@ A reviewer who had written none of the arguments for L1, L3, L7, L9, W1, W3, W4,
 | | **Tests** | |
 | T1 | The exhaustive search with reverts fails its durability check | Fixed, in the checker: [K851](bugs/K851-search-forgets-a-reverted-copy.md) |
 | T2 | The large searches, `-full`, the soak test and the applications are opt-in | **Not settled.** Only the search with reverts has [a result on this release](long-test-runs.md) |
-| T3 | Five recovery seeds fail | Fixed, in the simulated operator: [K815](bugs/K815-simulated-operator-uses-up-the-recovery-timeout.md), [K670](bugs/K670-simulator-false-alarms-after-a-revert.md) |
+| T3 | Five recovery seeds fail | Fixed, in the simulated operator and its timeout: [K815](bugs/K815-simulated-operator-uses-up-the-recovery-timeout.md), [K670](bugs/K670-simulator-false-alarms-after-a-revert.md). Both changes were [reviewed](second-reading.md#the-repeated-fault-and-the-held-moves) |
 | T4 | `TestTree` misses its bound with some new seeds | One cause is fixed: [K1173](bugs/K1173-relay-stays-with-a-later-region.md). [The other](two-paths.md) remains |
 | T5 | 9 of etcd's 315 tests fail | No promise breaks. Each is a [listed difference](../test/upstream/exceptions.txt) |
 | T6 | The route test ignores one handshake, and skips `GetClusterState` | [Reviewed](second-reading.md#changes-that-had-no-second-reader-and-weakened-checks). The first holds. The second is weaker than it needs to be, and not repaired |
