@@ -120,6 +120,11 @@ var lostDataMutations = []mutation{
 		"voter/consensus.TestAdmissionProofSavesNoOtherBatchAtItsIndex",
 	},
 	{
+		"lost data: record an unsaved batch as the log's watermark",
+		[]edit{{"voter/consensus/disk.go", "min(log.watermark.Index, d.confirmedAfter)", "d.confirmedAfter"}},
+		"voter.TestVoterWithoutAMajorityAppliesOnlyTheSavedBatchesOfItsLogAfterAPowerLoss",
+	},
+	{
 		"lost data: give a blank, full disk no disk ID",
 		[]edit{{"voter/wal/recovery.go", "l.loss = lossBlank\n\t\treturn l.describeRecovery(nil), nil", "return Recovered{}, err"}},
 		"voter.TestFullDiskWithoutALogBlocksNoColdStart",

@@ -86,6 +86,11 @@ var ttlMutations = []mutation{
 		"store/ttlclock.TestShortOutageEndsNoKeyEarly",
 	},
 	{
+		"ttl: end a key by the upper bound of a first proof",
+		[]edit{{estimatorFile, " && latestProof >= firstProofTime", " && latestProof >= 0"}},
+		"store/ttlclock.TestDelayedFirstProofEndsNoKeyEarly",
+	},
+	{
 		"ttl: count an outage of up to 30 s twice",
 		[]edit{{estimatorFile, "maxEarlyExpiry = lease.MaxEarlyExpiry", "maxEarlyExpiry = 30 * lease.Second"}},
 		"store/ttlclock.TestKeyThatFollowsAnOutageIsNeverEndedEarly",

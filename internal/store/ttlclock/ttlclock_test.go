@@ -228,4 +228,9 @@ func TestProofFromLongBeforeItsBatchEndsNoKeyEarly(t *testing.T) {
 	estimator.ObserveProof(time.Second, head)
 	estimator.ObserveHead(11*time.Second, head)
 	require.Equal(t, lease.TTLTimestamp{Time: 5000, Uncertainty: 10_010}, estimator.EstimateBounds(11*time.Second, head))
+
+	head = newHead(15*time.Second, lease.Downtime{Epoch: 2})
+	estimator.ObserveProof(11*time.Second, head)
+	estimator.ObserveHead(21*time.Second, head)
+	require.Equal(t, lease.TTLTimestamp{Time: 15_000, Uncertainty: 10_010}, estimator.EstimateBounds(21*time.Second, head), "a second such proof")
 }
