@@ -136,6 +136,7 @@ func TestAgentLeavesANodeThatDoesNotRegisterIt(t *testing.T) {
 	first.renewFor(registrationTimeout+time.Second, nil)
 	second := m.getLastStream()
 	second.sendResponse(second.newSnapshot(20, newUnchanged("deny/a", 3)))
+	first.sendResponse(first.newCommit(20))
 	require.True(t, first.isClosed)
 	second.sendStatus(20, &api.AgentStatus{State: api.AgentState_AGENT_STATE_REFUSED, Reason: "the table is full"})
 	_, err := m.readVersion("deny/a")

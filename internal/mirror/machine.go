@@ -53,6 +53,8 @@ type Machine struct {
 	// publishTime is the time of the latest publication, and wasLive whether the mirror was live then.
 	publishTime time.Duration
 	wasLive     bool
+	// noticeStream is the stream that kept the mirror live then, or nil. It may have been closed since.
+	noticeStream *stream
 
 	lineageID string
 	// hasRecords is false while the next stream must send every value.
@@ -197,6 +199,7 @@ func (m *Machine) applyResponse(s *stream, response *api.SubscribeResponse, now 
 	}
 	m.isChanged = m.isChanged || s.staleReason != response.StaleReason
 	s.staleReason, s.mustAcknowledge = response.StaleReason, s.mustAcknowledge || response.Acknowledge
+	s.updateLiveSinceIndex(response)
 	if s.isHealthy(now, !m.options.AllowStale) {
 		s.healthyTime, s.timeoutFactor = now, 1
 	} else if isCopying && s.staleReason == "" {

@@ -1,7 +1,7 @@
 package mirror
 
 import (
-	"slices"
+	"cmp"
 	"time"
 )
 
@@ -15,16 +15,17 @@ func (m *Machine) publishState(now time.Duration) {
 	if m.options.AllowStale && state.Cursor != 0 {
 		state.leaseEnd = noDeadline
 	}
-	if index := slices.IndexFunc(m.streams, func(s *stream) bool { return s.position != nil }); index >= 0 {
-		state.staleReason, state.liveUntil = m.streams[index].staleReason, m.streams[index].liveUntil
-	}
+	missedReason := m.adoptNotices()
 	state.boundsEnd = noDeadline
 	for _, bound := range state.bounds {
 		state.boundsEnd = min(state.boundsEnd, state.safeTime+bound.maxStaleness)
 	}
 	reason := state.GetStaleReason(now)
-	if m.wasLive && reason != "" {
-		state.StaleCount, state.LastStaleReason = state.StaleCount+1, reason
+	if countedReason := cmp.Or(reason, missedReason); m.wasLive && countedReason != "" {
+		state.StaleCount, state.LastStaleReason = state.StaleCount+1, countedReason
+	}
+	if reason != "" {
+		m.noticeStream = nil // Subscribers have a notice, and a closed stream must not retain its records.
 	}
 	m.isChanged, m.publishTime, m.wasLive = false, now, reason == ""
 	published := new(*state)

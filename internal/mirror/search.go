@@ -90,8 +90,9 @@ func (m *Machine) retireStreams(now time.Duration) {
 		return
 	}
 	if index >= 0 {
-		healthy := m.streams[index]
-		m.surrenderStreams(now, func(s *stream) bool { return s != healthy })
+		if healthy := m.streams[index]; !m.postponeMove(healthy, now) {
+			m.surrenderStreams(now, func(s *stream) bool { return s != healthy })
+		}
 		return
 	}
 	if index = slices.IndexFunc(m.streams, func(s *stream) bool { return s.hasResponded }); index >= 0 {

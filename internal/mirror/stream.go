@@ -50,6 +50,8 @@ type stream struct {
 	mustAcknowledge                  bool
 
 	staleReason string
+	// liveSinceIndex is that of the first commit after the latest stale notice, or 0.
+	liveSinceIndex uint64
 	// liveUntil and leaseEnd are never until a renewal sets them.
 	liveUntil, leaseEnd time.Duration
 	// healthyTime is the latest response at which the stream was healthy, or its node was live during a snapshot.
