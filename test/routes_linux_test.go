@@ -65,6 +65,23 @@ func TestEveryRouteStaysWithinAMemoryCap(t *testing.T) {
 	checkPeakSizes(t, s)
 }
 
+// TestClusterStateOfFormatVersion3StaysWithinAMemoryCap covers the one route that later format versions refuse.
+func TestClusterStateOfFormatVersion3StaysWithinAMemoryCap(t *testing.T) {
+	const targetName = "us-east-replica-1"
+	s, installThisRelease := startReleaseCluster(t, previousReleaseCommit)
+	installThisRelease()
+	s.restartNodes(s.injectAction(devcluster.ActionStop, targetName)...)
+	f, r := newRouteFixture(s, targetName), findGRPCRoute(t, "tidemark.v1.Tidemark.GetClusterState")
+	single := routeLoad{form: requestForm{shape: ordinaryShape}, callCount: 1, connectionCount: 1}
+	require.Contains(t, collectOutcomes(t, f.newRouteClient(t, r, single), func() {}), "OK")
+	divisor := selectSize(1000, 1)
+	for _, load := range listRouteLoads() {
+		f.runLoad(t, r, load.divideSize(divisor), selectSize(0, 3*time.Second))
+	}
+	f.waitUntilReleased(t)
+	checkPeakSizes(t, s)
+}
+
 func checkPeakSizes(t *testing.T, s *scenario) {
 	for _, node := range s.cluster.GetNodes() {
 		process, err := procfs.NewProc(node.PID)
@@ -173,7 +190,7 @@ func (f *routeFixture) checkCoverage(t *testing.T, r route) (isRefused bool) {
 		outcome := slices.Collect(maps.Keys(collectOutcomes(t, c, func() {})))[0]
 		if r.path == api.Tidemark_GetClusterState_FullMethodName { // Only format version 3 answers it.
 			require.Equal(t, "FailedPrecondition", outcome)
-			return true
+			continue
 		}
 		if slices.Contains([]string{"Unimplemented", "501", "PermissionDenied", "403"}, outcome) {
 			require.False(t, hasRequests && r.method != nil, "the outcome is %s", outcome)

@@ -11,6 +11,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/serving/server"
 	"github.com/dosmark/tidemark/internal/serving/service"
+	"github.com/dosmark/tidemark/internal/store"
 )
 
 // Backup implements api.TidemarkServer.
@@ -65,14 +66,16 @@ func convertBackupPage(page *service.BackupPage) *api.BackupResponse {
 // GetClusterState implements api.TidemarkServer. It serves the previous release's backups while a cluster can return to that release.
 // That command takes Unimplemented for a cluster without such state, and would omit it.
 func (s *Server) GetClusterState(ctx context.Context, request *api.GetClusterStateRequest) (*api.GetClusterStateResponse, error) {
-	state, err := s.service.ExportClusterState(ctx, convertReadOptions(request.Options))
+	state, err := s.service.ExportCheckedClusterState(ctx, convertReadOptions(request.Options), func(head *store.Head) error {
+		if head.GetFeatures().HasStreamedBackups {
+			return status.Errorf(codes.FailedPrecondition, "this tidemark command cannot back up a cluster of format version %d; upgrade it", head.FormatVersion)
+		}
+		return nil
+	})
 	if err != nil {
 		return nil, server.ConvertReadError(err)
 	}
 	head := state.Head
-	if head.GetFeatures().HasStreamedBackups {
-		return nil, status.Errorf(codes.FailedPrecondition, "this tidemark command cannot back up a cluster of format version %d; upgrade it", head.FormatVersion)
-	}
 	return &api.GetClusterStateResponse{Header: convertHeader(state.Header), State: state.Rows, UptimeNs: uint64(head.Uptime), FormatVersion: head.FormatVersion}, nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -28,4 +29,15 @@ func TestBackupThatWouldOmitTheClusterStateIsRefused(t *testing.T) {
 	request.Options.AtCursor = base.Header.Cursor
 	_, err = client.List(ctx, request)
 	require.NoError(t, err)
+}
+
+// An export asks the writer about each lease, so it would wait for the paused one (K1291).
+func TestClusterStateIsRefusedBeforeItsExport(t *testing.T) {
+	node, ctx := testnode.Start(t, testnode.Options{}), testnode.NewContext(t)
+	connection := node.Connect(t, testtls.GetClientConfig())
+	_, err := pb.NewLeaseClient(connection).LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: 30})
+	require.NoError(t, err)
+	node.Writer.SetPaused(true)
+	_, err = api.NewTidemarkClient(connection).GetClusterState(ctx, &api.GetClusterStateRequest{})
+	require.Equal(t, codes.FailedPrecondition, status.Code(err), "%v", err)
 }

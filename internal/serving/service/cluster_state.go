@@ -39,11 +39,19 @@ type ExportedState struct {
 }
 
 // ExportClusterState returns the newest state.
-func (s *Service) ExportClusterState(ctx context.Context, options ReadOptions) (_ ExportedState, err error) {
+func (s *Service) ExportClusterState(ctx context.Context, options ReadOptions) (ExportedState, error) {
+	return s.ExportCheckedClusterState(ctx, options, func(*store.Head) error { return nil })
+}
+
+// ExportCheckedClusterState is ExportClusterState, but returns an error of checkHead before it encodes a row or asks the writer about a lease.
+func (s *Service) ExportCheckedClusterState(ctx context.Context, options ReadOptions, checkHead func(*store.Head) error) (_ ExportedState, err error) {
 	if _, err := s.checkBackupAccess(ctx, options); err != nil {
 		return ExportedState{}, err
 	}
 	header, head, provenAt := s.observeSafeHead(s.GetServingState())
+	if err := checkHead(head); err != nil {
+		return ExportedState{}, err
+	}
 	var leaseRows []clusterstate.Change
 	// A live node can lack a route to the writer, and these options are those of a backup that has failed to reach it.
 	isUnprovenBackup := options.IgnoresStalenessBound && !options.Linearizable
