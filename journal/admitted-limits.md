@@ -36,7 +36,7 @@ A reviewer who had written none of the arguments for L1, L3, L7, L9, W1, W3, W4,
 | W17 | Two concurrent runs of `apply` leave a mixture | Fixed: [K971](bugs/K971-concurrent-applies-mix.md), [K1016](bugs/K1016-applies-mix-beside-an-ignored-key.md) |
 | W18 | `apply` makes a key with a TTL permanent | [No promise breaks](admitted-wrong-answers.md#apply-and-ttls), and it now names those keys |
 | W19 | `history --since` reports a trim after an upgrade | [The notice is true](admitted-wrong-answers.md#the-notice-of-history---since) |
-| W20 | `admin upgrade` does not ask an expired node | Fixed: [K1009](bugs/K1009-upgrade-ignores-expired-nodes.md), [K1049](bugs/K1049-upgrade-ignores-evicted-nodes.md) |
+| W20 | `admin upgrade` does not ask an expired node | Fixed: [K1009](bugs/K1009-upgrade-ignores-expired-nodes.md), [K1049](bugs/K1049-upgrade-ignores-evicted-nodes.md), except for a node that a writer of 0.4.0 has fenced |
 | | **Security** | |
 | S1 | A replica's key forges data for other replicas | Fixed in format version 5: [K29](bugs/K029-replica-key-forges-batches-and-names.md) |
 | S2 | A replica's key writes under any client's name | Open: [K29](bugs/K029-replica-key-forges-batches-and-names.md) |
@@ -53,7 +53,7 @@ A reviewer who had written none of the arguments for L1, L3, L7, L9, W1, W3, W4,
 | S13 | `--max-connection-age` spares a proxy | Fixed: [K954](bugs/K954-connection-age-spares-a-proxy.md) |
 | S14 | `embed` adds `/debug/` handlers to the default mux | [No promise breaks](admitted-security-limits.md): its dependencies do that, and show no key |
 | | **Crashes, hangs and outages** | |
-| H1 | Concurrent large deletes cause a failover | Fixed: [K37](bugs/K037-one-client-blocks-others.md). Nine rounds without a failover are its only evidence |
+| H1 | Concurrent large deletes cause a failover | Fixed: [K37](bugs/K037-one-client-blocks-others.md). Nine rounds without a failover are its only evidence on real processes. The delay of later writes is open |
 | H2 | Writes stop when one of six voters reboots while two are down | No promise breaks, since promise 5 allows refusals. Three voters are then down or cannot prove their disks current, and counting the rebooted one would lose writes with a restored disk ([analysis](caveats.md), X9) |
 | H3 | Rare cold starts wait for an operator | No promise breaks, and the wait loses nothing. For four and six voters it is still [unproved](second-reading.md) that no rule could shorten it |
 | H4 | Syncs of 1.3 to 1.5 s stop writes for about 30 s | No promise breaks, since promise 5 allows refusals in a storage failure. Not improved ([K303](bugs/K303-handover-loop-with-slow-disks.md), [K336](bugs/K336-slow-voter-connects-the-others.md)) |
@@ -88,7 +88,7 @@ A reviewer who had written none of the arguments for L1, L3, L7, L9, W1, W3, W4,
 | T3 | Five recovery seeds fail | Fixed, in the simulated operator and its timeout: [K815](bugs/K815-simulated-operator-uses-up-the-recovery-timeout.md), [K670](bugs/K670-simulator-false-alarms-after-a-revert.md). Both changes were [reviewed](second-reading.md#the-repeated-fault-and-the-held-moves) |
 | T4 | `TestTree` misses its bound with some new seeds | One cause is fixed: [K1173](bugs/K1173-relay-stays-with-a-later-region.md). [The other](two-paths.md) remains |
 | T5 | 9 of etcd's 315 tests fail | No promise breaks. Each is a [listed difference](../test/upstream/exceptions.txt) |
-| T6 | The route test ignores one handshake, and skips `GetClusterState` | [Reviewed](second-reading.md#changes-that-had-no-second-reader-and-weakened-checks). The first holds. The second is weaker than it needs to be, and not repaired |
+| T6 | The route test ignores one handshake, and skips `GetClusterState` | [Reviewed](second-reading.md#changes-that-had-no-second-reader-and-weakened-checks). The first holds. The second is repaired: [K1291](bugs/K1291-cluster-state-is-exported-before-its-refusal.md) |
 | T7 | The test of a fenced node's revocation had a changed setup | [Reviewed](second-reading.md#changes-that-had-no-second-reader-and-weakened-checks): it is stricter |
 | T8 | Checks of the simulator were loosened | [Reviewed](second-reading.md#changes-that-had-no-second-reader-and-weakened-checks): two are narrowed, and one holds. The 100,000 seeds were not run again |
 | T9 | 13 of 705 mutations survived, without a full run after the repairs | **Not settled.** [Each repair](test-changes.md#thirteen-mutations-that-were-not-caught) was run alone |

@@ -181,3 +181,4 @@ Behind that timeout, the test had a second failure: its request for the new meth
 
 Two clusters and a build of the tests shared four cores. `TestWriterSyncFailsDuringBootstrapWithEdits` saw the notices of one node after 2.4 s, and `TestWriterSyncFailsBesideMirrors` [that of one mirror](bugs/K1171-mirror-of-a-paused-node-has-no-margin.md) after 4.9 s.
 In the first, two watches of one voter got the same notice 1.1 s apart, so the delivery was late, not the decision. With one cluster on those cores, both tests had every notice within 0.4 s. Nothing was changed.
+A mirror could lose its notice during a move, which is fixed since as [K1290](bugs/K1290-moving-mirror-loses-a-notice.md).

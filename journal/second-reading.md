@@ -135,7 +135,7 @@ A reviewer who wrote none of these tests read each one, and ran the mutations th
 | Change | Verdict |
 |---|---|
 | The route test ignores a count of one handshake | Holds. It would hide the leak of exactly one, but both paths of `AdmitHandshake` release the grant, and a leak in a path that each scrape takes would count more than one. By reading only |
-| The route test expects the refusal of `GetClusterState` | Weaker than it needs to be, and not repaired. The refusal follows the export of the rows, and the test skips the loads. Only a cluster of format version 3 sends the response |
+| The route test expects the refusal of `GetClusterState` | Repaired as [K1291](bugs/K1291-cluster-state-is-exported-before-its-refusal.md). The refusal followed the export of the rows, and the test skipped the loads |
 | The test of a fenced node cuts its replica off instead of stopping it | Stricter. A stopped replica leaves the roster, so the old setup checked nothing. The mutation "let a fenced node confirm an administrator's revocation" is caught |
 | K670: no outage is reported after a member detects its revert | Repaired. The outage is now reported if another voter has no fault and no broken link |
 | K472: I9 below a reverted clock | Repaired. A replica keeps the allowance for only 2 s after the last report that depends on that clock |

@@ -45,6 +45,8 @@ In the same build the writer then had cycles of up to 289 ms and sleeps of 146 m
 So few rounds do not prove it. The deletes took 6.1 to 9.0 s against 5.2 to 7.3 s, and the slowest other write 1.1 to 2.1 s against 0.9 to 1.4 s. The builds also differed by other fixes, and that slowdown was not traced.
 
 **What remains.** A writer that is short of CPU time still hands over, as it is meant to. That refuses no write, and it happened while the keys were being imported.
-Later writes still wait while each node applies a delete, as [the manual](../../docs/fairness.md#bulk-writes) says. The test that was expected to fail showed only that, and was removed.
+Later writes still wait while each node applies a delete, as [the manual](../../docs/fairness.md#bulk-writes) says.
+That is this bug's title, so a reviewer restored `sequencer.TestLargeDeleteIsAppliedInBoundedSteps`, which is expected to fail, and the known issue. Nobody has tried to apply a delete in steps.
 
-**Test.** `voter.TestReportIsRepeatedWhileTheCoreIsBusy` covers the repeats, but passes without the fix too. We found no deterministic way to stall the runtime's timers, so only the scenario `K37` of `experiments/overload` shows it.
+**Test.** `voter.TestReportIsRepeatedWhileTheTimersOfTheRuntimeAreStalled` opens a link in a `synctest` bubble whose time stands still. Without the fix it gets no repeat.
+It does not show that a garbage collection spares the event loop. Only the scenario `K37` of `experiments/overload` does.

@@ -12,3 +12,4 @@ A subscriber that is reading a larger backlog pins the history, as one of whole 
 **Limit.** The bound is the cost of a full copy. A node that has most of a large store would fetch only the changed values after a snapshot, so a replay of a few busy keys can still cost more. The source does not count the distinct keys of a backlog.
 
 **Tests.** `store.TestReplayCostsNoMoreThanTheData` and `store.TestSubscriberPinsABacklogThatTheDeltaLogWouldDrop`.
+For the limit, `store.TestReplayOfOneBusyKeyCostsLittleMoreThanItsValue` is expected to fail.

@@ -13,3 +13,4 @@ The writer removes the row when a member with that name and address returns, and
 A writer of 0.4.0 leaves no row, so a node that was fenced before the voters' upgrade is covered only by the attestation.
 
 **Test.** `roster.TestSilentMemberWithABoundStaysKnownBeforeAnUpgrade` and `cli.TestFencedNodeOfAnEarlierReleaseRefusesTheUpgrade`. On real processes, a paused replica of 0.4.0 refused the upgrade until it returned on the new release.
+`roster.TestMemberThatAnEarlierWriterHasFencedStaysKnown` is expected to fail. It imitates the eviction by 0.4.0, after which the state has no trace of the member.

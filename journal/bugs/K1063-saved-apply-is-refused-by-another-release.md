@@ -13,3 +13,4 @@
 **Cost.** One more push and comparison beside a changing ignored key. While releases are mixed, a lost response can then end in exit status 4. A program that sets the field without the Go client must interpret the code itself, as the field's comment says.
 
 **Test.** `client.TestRetryWithExcludedKeysOnAnotherReleaseIsUnknown`.
+For other programs, `native.TestRetryThatLosesItsExcludedKeysRepeatsTheOutcome` is expected to fail. It imitates the earlier node by omitting the field.

@@ -11,4 +11,4 @@
 **Test.** `mirroring.TestRenewalOfACurrentNodeLeavesAMarginOnBothSides`.
 
 **A lead.** On badly starved cores, one of 24 mirrors had no notice for 4.9 s after a failed sync. The cause is not established.
-By reading, a mirror that moves to another node drops the old stream with its unread notice, and the new node reports no failover from before its stream.
+By reading, a mirror that moves to another node drops the old stream with its unread notice, and the new node reports no failover from before its stream. That is fixed as [K1290](K1290-moving-mirror-loses-a-notice.md).

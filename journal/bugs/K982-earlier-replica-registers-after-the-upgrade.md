@@ -11,3 +11,4 @@
 **What remains.** In format version 4 the writer cannot tell 0.3.0 from 0.4.0, since neither states a version. Such an entry expires, and `TidemarkFleetMemberSilent` pages. `admin upgrade` ends that case.
 
 **Test.** `sequencer.TestWriterRefusesTheRegistrationOfAnEarlierRelease`. On real processes, a replica of 0.4.0 that started after the upgrade to version 5 left no entry.
+For format version 4, `sequencer.TestWriterOfFormatVersion4RefusesTheRegistrationOfAnEarlierRelease` is expected to fail.

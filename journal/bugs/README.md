@@ -644,3 +644,5 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1212](K1212-leased-file-keeps-an-earlier-deadline.md): the file of a key that gets a lease keeps its earlier deadline
 - [K1101](K1101-first-proof-hides-keys-early.md): a replica that reconnects after a failover, or joins, hides keys up to 520 ms early
 - [K1238](K1238-starting-node-logs-a-false-denial.md): a starting node logs a denial for the watch of a client that has the grant
+- [K1290](K1290-moving-mirror-loses-a-notice.md): a mirror that moves to another node can lose a stale notice
+- [K1291](K1291-cluster-state-is-exported-before-its-refusal.md): `GetClusterState` exports the state before it refuses
