@@ -105,3 +105,9 @@ The followers' disks were the limit, at 400 to 490 MB/s and busy up to 88%: the 
 2. **Without slack, a noisy host removes a node.** A machine that loses half of its cores cannot follow the peak. Two such voters leave a quorum in which every stall counts.
 3. **A node answers a write only once it has applied it,** so a returning region waits for its whole backlog.
 4. **A join takes four times its limit,** because the copy yields to the journal on both machines.
+
+## Faults with signatures
+
+**The question.** [Signatures](batch-signatures.md) add 15 µs to each edit on every node, and a joiner now needs a voter that still has its cut, of which the peak retains 20 s.
+The joiner's backlog (K1026), the store's reserve (K1073), the limits on replicas' calls (K953) and the rebased edits (K1035) have also run only on small stores.
+Do joins and recoveries still end at the full size? The cluster above is the smallest that shows it, with two joiners instead of three.
