@@ -38,7 +38,7 @@ Each of these came up while reading the decoders, and has a test or is closed by
 After the upgrade each store hashes its current values, in the order of their locations, on two goroutines. It is no maintenance task, so compactions and checkpoints go on between its steps of at most 16 MiB.
 Until it ends, the store sends no snapshot. A checkpoint has the format of the trim point, so the result is saved once that has passed the upgrade. A restart before then repeats the work.
 
-A value that a node lacks at the upgrade is fetched with the XXH3 check alone, and gets its hash from that copy. If no node has it, no snapshot can be sent until its key is written or deleted.
+A value that a node lacks at the upgrade comes from a voter ([K1221](bugs/K1220-K1223-gaps-in-the-signatures.md)), and gets its hash from that copy. If no node has it, no snapshot can be sent until its key is written or deleted.
 A value that was forged before the upgrade is not detected either: the backfill hashes it as it is, and an install keeps a held value whose hash is unknown.
 We did not let snapshots carry unknown hashes, since a joiner would then accept a forged value for such a key.
 

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/replica"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
@@ -18,6 +20,8 @@ import (
 )
 
 const upgradeAssumption = "no replica of an earlier release, embedded or not, is running while cut off from the cluster"
+
+const upgradeConfirmationTimeout, upgradePollInterval = 10 * time.Second, 200 * time.Millisecond
 
 func newUpgradeCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -29,7 +33,7 @@ It cannot be undone. It is refused while a node in the roster is too old, had
 --serve-stale, does not answer or has expired, and while a node of an earlier release is fenced.
 It cannot ask a removed node, so you attest that
 ` + upgradeAssumption + `.
-On a terminal, the command asks for that.`,
+On a terminal, the command asks for that. It then waits until every node has applied the upgrade.`,
 		Args: cobra.NoArgs,
 	}
 	flags := addClientFlags(command)
@@ -53,15 +57,44 @@ On a terminal, the command asks for that.`,
 		if err != nil {
 			return err
 		}
-		return callAdmin(command.Context(), flags, func(ctx context.Context, voters peerpb.AdminClient) error {
+		err = callAdmin(command.Context(), flags, func(ctx context.Context, voters peerpb.AdminClient) error {
 			response, err := voters.Upgrade(ctx, &peerpb.UpgradeRequest{FormatVersion: batch.LatestFormatVersion})
 			if err != nil {
 				return err
 			}
 			return printFields(command.OutOrStdout(), flags.isJSON(), []field{{"format_version", response.FormatVersion}, {"assumption", upgradeAssumption}})
 		})
+		if err != nil {
+			return err
+		}
+		return waitForUpgradedFleet(command.Context(), flags)
 	}
 	return command
+}
+
+// waitForUpgradedFleet asks each node itself, since a replica whose parent withholds the upgrade still accepts unsigned batches.
+func waitForUpgradedFleet(ctx context.Context, flags *clientFlags) error {
+	for deadline := time.Now().Add(upgradeConfirmationTimeout); ; {
+		err := flags.runWithFleet(ctx, func(_ *transport.Pool, fleet []replica.FleetNode) error {
+			return checkFleetHasLatestFormat(listNodesToUpgrade(fleet))
+		})
+		if err == nil {
+			return nil
+		}
+		if time.Now().After(deadline) || !clock.Sleep(ctx, upgradePollInterval) {
+			return exitError{status: exitUnconfirmed, err: fmt.Errorf("the upgrade is saved, but not confirmed; repeat the command: %w", err)}
+		}
+	}
+}
+
+func checkFleetHasLatestFormat(fleet []replica.FleetNode) error {
+	var errs []error
+	for _, node := range fleet {
+		if node.Status.GetFormatVersion() < batch.LatestFormatVersion {
+			errs = append(errs, fmt.Errorf("node %q has not applied format version %d", node.Peer.Name, batch.LatestFormatVersion))
+		}
+	}
+	return errors.Join(errs...)
 }
 
 // listNodesToUpgrade returns fleet without the expired members and the placeholders.

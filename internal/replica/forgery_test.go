@@ -109,14 +109,17 @@ func TestFetchedValueThatOnlyAParentHasMadeIsRefused(t *testing.T) {
 	replica := c.newIdleReplica(forger)
 	require.NoError(t, c.installIndex(replica, c.voters[0].self))
 	require.Equal(t, forger.Peer.Address, copyTopology{replica}.ListFetchSources()[0].Address)
+	requireFetchedValue(t, replica, genuine)
+}
 
+func requireFetchedValue(t *testing.T, replica *Replicator, expected []byte) {
 	_, err := replica.options.Store.Get([]byte(policyKey), store.HeadCursor, nil)
 	missing, isMissing := errors.AsType[*store.MissingValueError](err)
 	require.True(t, isMissing, "%v", err)
 	require.NoError(t, replica.FetchValues(t.Context(), []store.ValueRef{{Key: missing.Key, Version: missing.Version}}))
 	record, err := replica.options.Store.Get([]byte(policyKey), store.HeadCursor, nil)
 	require.NoError(t, err)
-	require.Equal(t, genuine, record.Value)
+	require.Equal(t, expected, record.Value)
 }
 
 func TestSignaturesPassDownTheTree(t *testing.T) {
@@ -164,4 +167,45 @@ func TestReplicaTakesASnapshotOfBatchesThatNoVoterCanSign(t *testing.T) {
 	require.Error(t, <-failure)
 	require.Equal(t, childIndex, child.options.Store.GetHead().Index)
 	require.True(t, needsSnapshot())
+}
+
+// K1222: the tree would otherwise offer the same source again, and no replica could take its position as the region's relay.
+func TestSourceOfAForgedSnapshotIsNotOfferedAgain(t *testing.T) {
+	t.Parallel()
+	c := newSignedCluster(t, 1, store.Retention{})
+	forger := c.startForger([]byte("deny"), []byte("allow"))
+	replica := c.newIdleReplica(forger)
+	require.ErrorIs(t, replica.installSnapshot(t.Context(), forger, func() {}), snapshot.ErrForged)
+	_, err := replica.probePeer(t.Context(), forger.Peer, &peerpb.ProbeRequest{})
+	require.ErrorContains(t, err, "has recently sent forged data")
+}
+
+// K1220: a voter's answer from before the upgrade does not count for a later snapshot.
+func TestEarlierAnswerOfAVoterWaivesNoSnapshotHash(t *testing.T) {
+	t.Parallel()
+	c := newSignedCluster(t, 1, store.Retention{})
+	forger := c.startForger([]byte("deny"), []byte("allow"))
+	c.voters[0].stop()
+	replica := c.newIdleReplica(forger)
+	replica.voters.precedesSignatures.Store(true)
+	require.ErrorIs(t, c.installIndex(replica, forger.Peer), errNoVoter)
+}
+
+// K1221
+func TestValueWithoutASecureHashComesFromAVoter(t *testing.T) {
+	t.Parallel()
+	c := &testCluster{t: t, authority: testtls.NewAuthority(t.TempDir(), ""), journal: batchtest.NewVersion1Journal()}
+	c.journal.Upgrade(batch.FormatVersion4)
+	startTestCluster(c, 1)
+	genuine, forged := batchtest.NewCollidingValues(1000)
+	forger := c.startForger(genuine, forged)
+	replica := c.newIdleReplica(forger)
+	require.NoError(t, c.installIndex(replica, c.voters[0].self))
+	c.publishBatch(func() batch.Batch {
+		c.journal.Upgrade(batch.FormatVersion5)
+		return c.journal.Seal(nil)
+	})
+	replica.feed.Subscribe(t.Context(), newTarget(c.voters[0].self, transport.ClassJournal), false, func(error) {})
+	c.waitUntil("the replica has the upgrade", func() bool { return replica.options.Store.GetHead().HasSecureHashes() })
+	requireFetchedValue(t, replica, genuine)
 }

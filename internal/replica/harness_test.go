@@ -88,7 +88,7 @@ func newTestCluster(t *testing.T, voterCount int, retention store.Retention) *te
 }
 
 func startTestCluster(c *testCluster, voterCount int) *testCluster {
-	c.journal, c.random = batchtest.NewJournal(), rand.NewChaCha8([32]byte{})
+	c.journal, c.random = cmp.Or(c.journal, batchtest.NewJournal()), rand.NewChaCha8([32]byte{})
 	for index := range voterCount {
 		voter := c.startNode(Options{Name: fmt.Sprint("voter-", index), Region: voterRegion, IsVoter: true, ClusterName: testClusterName}, faultfs.NewMemory(0))
 		c.voters = append(c.voters, voter)

@@ -54,6 +54,7 @@ func (n *Replicator) installSnapshot(ctx context.Context, source *peerpb.NodeSta
 	})
 	if err != nil {
 		n.isInstalling.Store(false)
+		n.recordForgery(source.Peer, err)
 		return fmt.Errorf("copy the index from %s: %w", source.Peer.Name, err)
 	}
 	return nil

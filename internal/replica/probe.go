@@ -32,6 +32,9 @@ func ProbeAddress(ctx context.Context, pool *transport.Pool, address string, req
 // probePeer returns the status of peer, of which only Address needs to be set.
 // It returns errForeignNode if the peer belongs to another cluster.
 func (n *Replicator) probePeer(ctx context.Context, peer *peerpb.Peer, request *peerpb.ProbeRequest) (*peerpb.NodeStatus, error) {
+	if err := n.checkForger(peer); err != nil {
+		return nil, err
+	}
 	status, err := n.probeAnyCluster(ctx, n.pool, peer, request)
 	if err == nil {
 		err = n.checkCluster(status)

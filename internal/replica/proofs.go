@@ -65,10 +65,10 @@ func (s replicationServer) waitForSavedBatch(ctx context.Context, index uint64) 
 func (c *voterClient) findVoter(ctx context.Context, index uint64) (voter *peerpb.NodeStatus, err error) {
 	voter = c.probeVoters(ctx, index)
 	switch {
-	case c.precedesSignatures.Load() && !c.node.options.Store.GetHead().HasSecureHashes():
-		voter = nil
 	case voter == nil:
 		err = errNoVoter
+	case voter.IsLive() && c.precedesSignatures.Load() && !c.node.options.Store.GetHead().HasSecureHashes():
+		voter = nil
 	}
 	return voter, err
 }

@@ -48,6 +48,7 @@ func (n *Replicator) subscribeToPeer(ctx context.Context, group *sync.WaitGroup,
 		if status.Code(err) == codes.OutOfRange || store.IsMismatch(err) {
 			n.failedReplayIndex.Store(n.options.Store.GetHead().Index)
 		}
+		n.recordForgery(peer, err)
 		cancel()
 		onFailure(err)
 	}

@@ -99,6 +99,8 @@ type Replicator struct {
 	rejoin chan *peerpb.NodeStatus
 	// rejections holds a batch that the store has rejected, until the auditor has asked a voter about it.
 	rejections chan *subscription.MismatchError
+	// forgers maps the address of each node that has sent forged data to the elapsed time until which it is not used.
+	forgers sync.Map
 	// leaving is closed when isLeaving is set.
 	leaving chan struct{}
 	// addressError is nil unless the replica cannot reach its own address.
@@ -151,10 +153,14 @@ func New(options Options) *Replicator {
 		}
 	}
 	n.feed.Stages = options.Stages
-	n.copier = snapshot.NewCopier(snapshot.CopierOptions{
+	copierOptions := snapshot.CopierOptions{
 		Self: n.self, Store: options.Store, Pool: n.pool, Topology: copyTopology{n},
 		Clock: options.Clock, Logger: options.Logger, RateLimit: options.CopyRateLimit,
-	})
+	}
+	if options.Signer != nil || options.NewSignerCheck != nil {
+		copierOptions.VoterPool = n.voters.pool
+	}
+	n.copier = snapshot.NewCopier(copierOptions)
 	n.feed.GetMissingRanges = n.copier.GetMissingRanges
 	n.snapshots = snapshot.NewServer(options.Store.Reader, n.copier.GetMissingRanges)
 	n.snapshots.IsOverloaded = n.feed.IsOverloaded

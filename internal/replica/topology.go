@@ -16,6 +16,9 @@ type copyTopology struct {
 // waits for its region to have a value, so that it crosses regions only once.
 func (t copyTopology) ListCopySources() []*peerpb.Peer {
 	replicas, voters := t.listNeighbors()
+	if t.node.copier.NeedsVoters() {
+		return voters
+	}
 	if t.node.options.IsVoter || t.node.view.Load().Upstream.GetIsVoter() {
 		return append(replicas, voters...)
 	}
@@ -24,6 +27,9 @@ func (t copyTopology) ListCopySources() []*peerpb.Peer {
 
 func (t copyTopology) ListFetchSources() []*peerpb.Peer {
 	replicas, voters := t.listNeighbors()
+	if t.node.copier.NeedsVoters() {
+		return voters
+	}
 	return append(replicas, voters...)
 }
 
@@ -52,6 +58,9 @@ func (t copyTopology) listNeighbors() (replicas, voters []*peerpb.Peer) {
 
 func (t copyTopology) ProbePeer(ctx context.Context, peer *peerpb.Peer, request *peerpb.ProbeRequest) *peerpb.NodeStatus {
 	status, _ := t.node.probePeer(ctx, peer, request) // Peers come and go; the copier tries others.
+	if t.node.copier.NeedsVoters() && !status.GetIsVoter() {
+		return nil
+	}
 	return status
 }
 

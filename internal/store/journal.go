@@ -46,6 +46,29 @@ type batchRecord struct {
 type journal struct {
 	records deque.Deque[batchRecord]
 	patches patchTracker
+	// anchors has recent cluster states, oldest first, so that the state at a joiner's cut needs only a few seconds of changes.
+	anchors [8]stateAnchor
+}
+
+// stateAnchor is the cluster state after the batch at index.
+type stateAnchor struct {
+	index     uint64
+	appliedAt time.Duration
+	state     *clusterstate.State
+}
+
+// anchorInterval is short because an anchor retains each version of a row that has been replaced since.
+const anchorInterval = time.Second
+
+// findAnchor returns the latest known cluster state at or before batchIndex, which must be retained.
+func (j *journal) findAnchor(batchIndex uint64) stateAnchor {
+	latest := stateAnchor{index: j.getBase().position.Index, state: j.getBase().cluster.State}
+	for _, anchor := range j.anchors {
+		if latest.index < anchor.index && anchor.index <= batchIndex {
+			latest = anchor
+		}
+	}
+	return latest
 }
 
 func (j *journal) getBase() *batchRecord { return j.records.Get(j.records.GetStart()) }
@@ -57,6 +80,10 @@ func (j *journal) appendRecord(record batchRecord, oldestOriginVersion uint64) {
 	j.patches.recordBatch(previous, &record, oldestOriginVersion)
 	if previous != j.getBase() {
 		previous.cluster.State = nil
+	}
+	if last := len(j.anchors) - 1; record.appliedAt >= j.anchors[last].appliedAt+anchorInterval {
+		copy(j.anchors[:], j.anchors[1:])
+		j.anchors[last] = stateAnchor{index: record.position.Index, appliedAt: record.appliedAt, state: record.cluster.State}
 	}
 	j.records.Append(record)
 }

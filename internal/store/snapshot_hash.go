@@ -56,7 +56,7 @@ func (r *journalReader) pinCut(batchIndex uint64) (*Export, error) {
 	return export, nil
 }
 
-// rebuildClusterState applies the changes up to the cut to the state at the trim point, without holding the mutex for that.
+// rebuildClusterState applies the changes up to the cut to the latest known state before it, without holding the mutex for that.
 func (e *cutEncoder) rebuildClusterState(ctx context.Context) (state *clusterstate.State, err error) {
 	var nextIndex uint64
 	var encoded [][]byte
@@ -64,8 +64,8 @@ func (e *cutEncoder) rebuildClusterState(ctx context.Context) (state *clustersta
 		encoded = encoded[:0]
 		err = cmp.Or(ctx.Err(), e.runSteps(func() bool {
 			journal := &e.state.journal
-			if base := journal.getBase(); nextIndex <= base.position.Index {
-				state, nextIndex = base.cluster.State, base.position.Index+1
+			if anchor := journal.findAnchor(e.cut.position.Index); nextIndex <= anchor.index {
+				state, nextIndex = anchor.state, anchor.index+1
 			}
 			for end := min(nextIndex+lockStepLength, e.cut.position.Index+1); nextIndex < end; nextIndex++ {
 				encoded = append(encoded, journal.getRecord(nextIndex).stateChanges)

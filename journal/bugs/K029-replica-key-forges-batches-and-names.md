@@ -25,6 +25,6 @@ A parent could also stop its children, by sending a saved batch at another index
 
 ## Test
 In `internal/replica/subscription`: `TestBatchThatOnlyAParentHasMadeIsRefused`, `TestBatchOrDeltaWithACollidingValueIsRefused` and `TestRevokedOrExpiredCertificateSignsNothing`.
-In `internal/replica`: `TestSnapshotThatOnlyAParentHasMadeIsRefused` and `TestFetchedValueThatOnlyAParentHasMadeIsRefused`. The mutations are named `signatures:`.
+In `internal/replica`: `TestSnapshotThatOnlyAParentHasMadeIsRefused` and `TestFetchedValueThatOnlyAParentHasMadeIsRefused`. The mutations are named `signatures:`. A tester [tried it on real processes](K1220-K1223-gaps-in-the-signatures.md).
 
 `TestReplicaKeyCannotNameAnotherClient` in `internal/node` is expected to fail.

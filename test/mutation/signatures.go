@@ -60,4 +60,24 @@ var signatureMutations = []mutation{
 		[]edit{{"node/node.go", "replication.NewSignerCheck = n.permissions.NewSignerCheck", "_ = n.permissions"}},
 		"node.TestReplicaVerifiesBatchesThroughARenewalOfTheVoters",
 	},
+	{
+		"signatures: fetch a value without a secure hash from a replica",
+		[]edit{{"replica/snapshot/copier.go", "UnhashedValueCount > 0", "UnhashedValueCount < 0"}},
+		"replica.TestValueWithoutASecureHashComesFromAVoter",
+	},
+	{
+		"signatures: offer a forger as a source again",
+		[]edit{{"replica/install.go", "n.recordForgery(source.Peer, err)", ""}},
+		"replica.TestSourceOfAForgedSnapshotIsNotOfferedAgain",
+	},
+	{
+		"signatures: let an earlier answer waive a snapshot's hash",
+		[]edit{{"replica/proofs.go", "case voter == nil:", "case voter == nil && !c.precedesSignatures.Load():"}},
+		"replica.TestEarlierAnswerOfAVoterWaivesNoSnapshotHash",
+	},
+	{
+		"signatures: rebuild a cut's cluster state from the trim point",
+		[]edit{{"store/journal.go", "latest = anchor", "_ = anchor"}},
+		"store.TestSnapshotHashOfARecentBatchAppliesFewChanges",
+	},
 }

@@ -44,12 +44,14 @@ type Topology interface {
 
 // CopierOptions configures a Copier.
 type CopierOptions struct {
-	Self     *peerpb.Peer
-	Store    *store.Store
-	Pool     *transport.Pool
-	Topology Topology
-	Clock    clock.Clock
-	Logger   *slog.Logger
+	Self  *peerpb.Peer
+	Store *store.Store
+	Pool  *transport.Pool
+	// VoterPool, which is set with TLS, connects only to voters.
+	VoterPool *transport.Pool
+	Topology  Topology
+	Clock     clock.Clock
+	Logger    *slog.Logger
 	// RateLimit caps the background copy, in bytes per second. 0 means no limit.
 	RateLimit int64
 }
@@ -105,6 +107,11 @@ func (c *Copier) Run(ctx context.Context) {
 		}
 		syncutil.Wait(ctx, started, passInterval)
 	}
+}
+
+// NeedsVoters reports whether values must come from voters. An index from before format version 5 has no secure hash to check them against.
+func (c *Copier) NeedsVoters() bool {
+	return c.options.VoterPool != nil && c.options.Store.GetHead().UnhashedValueCount > 0
 }
 
 // StartCopy makes Run look for missing values now.

@@ -98,7 +98,11 @@ type readValuesFunc func(buffers *TransferBuffers) (*peerpb.ReadValuesResponse, 
 func (c *Copier) useValueStream(ctx context.Context, peer *peerpb.Peer, class transport.Class, timeout time.Duration, use func(readValuesFunc) error) error {
 	var useErr error
 	var progress transport.Progress
-	err := c.options.Pool.UseTargetWithProgress(newTarget(peer, class), &progress, func(connection *grpc.ClientConn) error {
+	pool := c.options.Pool
+	if c.NeedsVoters() {
+		pool = c.options.VoterPool
+	}
+	err := pool.UseTargetWithProgress(newTarget(peer, class), &progress, func(connection *grpc.ClientConn) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		var stream valueStream
@@ -113,6 +117,9 @@ func (c *Copier) useValueStream(ctx context.Context, peer *peerpb.Peer, class tr
 			response := buffers.resetResponse()
 			err := rpc.ReceiveInto(&buffers.received, stream, response)
 			c.options.Topology.CountBootstrapBytes(peer, response.GetValuesSize())
+			if err == nil && pool != c.options.VoterPool && c.NeedsVoters() {
+				err = errors.New("the format version has been raised, so the remaining values must come from a voter")
+			}
 			return response, err
 		})
 		if isBusy(useErr) {

@@ -1,0 +1,16 @@
+# K1220 to K1223: gaps in the signatures
+
+**Found by** a tester who read [the fix of K29](../batch-signatures.md), and put [a faulty proxy](../../experiments/forgery/proxy/main.go) in front of real replicas.
+It showed seven forgeries of batches, deltas, values and snapshots on 0.4.0. This release refused all of them: in a new cluster, after an upgrade with renewals and revocations, and after a restore.
+
+| Bug | Symptom and cause | Fix | Test |
+|---|---|---|---|
+| K1220 | A replica whose parents withheld the upgrade's batch still accepted unsigned batches after `admin upgrade` had succeeded, until a live voter answered it | The command asks each node for its format version, and exits with status 6 until all have the new one. A snapshot needs a new answer of a voter | `cli.TestUpgradeIsUnconfirmedUntilEveryNodeReportsIt`, `replica.TestEarlierAnswerOfAVoterWaivesNoSnapshotHash` |
+| K1221 | A replica that was copying values during the upgrade had no SHA-256 hash for the rest, and accepted a collision of XXH3 | It takes such values only from voters. The rest of that copy may cross regions | `replica.TestValueWithoutASecureHashComesFromAVoter` |
+| K1222 | A joiner refused 95 snapshots of its region's only relay, and never asked a voter | It logs the forger, and treats it as unreachable for a minute. The joiner was then ready after 1.5 s | `replica.TestSourceOfAForgedSnapshotIsNotOfferedAgain` |
+| K1223 | For each joiner, a voter applied all retained changes of the cluster state. Under many leases, 30 joiners took 16 to 40 s instead of 10 | The store keeps the state of each of the last 8 s. An older cut still starts at the trim point | `store.TestSnapshotHashOfARecentBatchAppliesFewChanges` |
+
+The tester's scripts for K1221 and K1222 pass. That of K1220 now ends at `admin upgrade`, which exits with status 6 and names the replica.
+
+**Leads that nobody has run.** One voter that has trimmed a batch forces a snapshot, although another may have it. A replica's key can keep the voters' two permits for hashes busy, and so delay joins.
+An upgraded replica that restarts while voters of 0.4.0 have no quorum applies no batch until they have one.
