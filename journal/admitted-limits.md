@@ -86,7 +86,7 @@ A reviewer who had written none of the arguments for L1, L3, L7, L9, W1, W3, W4,
 | T1 | The exhaustive search with reverts fails its durability check | Fixed, in the checker: [K851](bugs/K851-search-forgets-a-reverted-copy.md) |
 | T2 | The large searches, `-full`, the soak test and the applications are opt-in | **Not settled.** Only the search with reverts has [a result on this release](long-test-runs.md) |
 | T3 | Five recovery seeds fail | Fixed, in the simulated operator and its timeout: [K815](bugs/K815-simulated-operator-uses-up-the-recovery-timeout.md), [K670](bugs/K670-simulator-false-alarms-after-a-revert.md). Both changes were [reviewed](second-reading.md#the-repeated-fault-and-the-held-moves) |
-| T4 | `TestTree` misses its bound with some new seeds | One cause is fixed: [K1173](bugs/K1173-relay-stays-with-a-later-region.md). [The other](two-paths.md) remains |
+| T4 | `TestTree` misses its bound with some new seeds | One cause is fixed: [K1173](bugs/K1173-relay-stays-with-a-later-region.md). The other is open: [K1292](bugs/K1292-late-replicas-stay-in-the-tree.md) |
 | T5 | 9 of etcd's 315 tests fail | No promise breaks. Each is a [listed difference](../test/upstream/exceptions.txt) |
 | T6 | The route test ignores one handshake, and skips `GetClusterState` | [Reviewed](second-reading.md#changes-that-had-no-second-reader-and-weakened-checks). The first holds. The second is repaired: [K1291](bugs/K1291-cluster-state-is-exported-before-its-refusal.md) |
 | T7 | The test of a fenced node's revocation had a changed setup | [Reviewed](second-reading.md#changes-that-had-no-second-reader-and-weakened-checks): it is stricter |

@@ -78,6 +78,7 @@ So the watch is slow, not stuck. For the original run that is an inference, beca
 
 Nothing was changed, and the test can fail again. At that rate, 60 s suffice for about 680,000 cursors, so a machine that saves more can fail with idle CPUs too.
 A later start of the watch, or a deadline that moves with its progress, would weaken the check. A faster replay would remove the failure: the node asks for one page at a time, and chose a voter at 190 ms although another was at 120 ms.
+It is not a known issue, because the replay meets its documented rate.
 
 ## One package at a time
 

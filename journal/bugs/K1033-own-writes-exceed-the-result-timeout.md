@@ -13,5 +13,6 @@ A limit on the delay was rejected on paper: that loop sends 20 s of the link bef
 
 **What remains.** Three runs of the closed loop shared saturated cores. One had 129 unknown writes, and one had 809 refused as `unavailable` in its first 5 s. Neither was traced.
 With a handover every 8 s, a lagging node refused 529 and 1,059 writes as `overloaded` in two runs, against 352 in one run without this bound.
+A reviewer did not list these as a known issue: both outcomes are documented for an overload, and no deterministic case exists.
 
 **Test.** `sim.TestOwnWritesKeepTheLagOfANodeBelowTheResultTimeout`.

@@ -9,4 +9,4 @@ After a pause of the second voter of us-west, a relay of sa-east stayed with eu-
 
 **Test.** `sim.TestRelayReturnsToTheSecondVoterOfAnEarlierRegion` replays two of the seeds.
 
-The [second cause](../two-paths.md#further-seeds), a joiner below two late replicas, did not appear in these seeds and is not repaired.
+The [second cause](../two-paths.md#further-seeds), a joiner below two late replicas, did not appear in these seeds and is open as [K1292](K1292-late-replicas-stay-in-the-tree.md).

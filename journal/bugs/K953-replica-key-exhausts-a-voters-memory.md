@@ -23,4 +23,6 @@ A limit for each host without a total was rejected, because it bounds nothing fo
 - A key that is used from more hosts than the fleet has, or from behind the fleet's proxy, can get healthy connections closed. They reconnect.
 - CPU time and file descriptors are not bounded. Voters and administrators are trusted.
 
+A reviewer did not list these as a known issue: the memory is bounded, and [the manual](../../docs/security.md) promises no more against a valid key.
+
 **Tests.** `server.TestReplicaHostThatHoldsTheMostIsDisconnected`, `server.TestFinishedMessagesOfAReplicaHoldNoMemory`, and the subtest `replica` of `test.TestCostliestRequestsStayWithinAMemoryCap`.

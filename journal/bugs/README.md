@@ -647,3 +647,4 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1290](K1290-moving-mirror-loses-a-notice.md): a mirror that moves to another node can lose a stale notice
 - [K1291](K1291-cluster-state-is-exported-before-its-refusal.md): `GetClusterState` exports the state before it refuses
 - [K1220 to K1223](K1220-K1223-gaps-in-the-signatures.md): forged data around `admin upgrade`, a joiner that keeps a forging source, and slow hashes of snapshots
+- [K1292](K1292-late-replicas-stay-in-the-tree.md): several late replicas delay a healthy one (open)
