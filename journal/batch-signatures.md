@@ -74,4 +74,4 @@ The host withheld 0.2 cores from the first old run of `main`, and 0.1 from the f
 | Refused writes | 0, 0, 17,405 | 0, 0, 0 |
 
 So the main job pays about 1 ms at the median, 2 to 3 ms at p99, and 0.1 cores on each node. A join serves 0.4 to 1 s later, most in a region without voters:
-it needs four round trips to a voter, which start only with the first chunk, and then that voter's scan. The full size has not run with signatures.
+it needs four round trips to a voter, which start only with the first chunk, and then that voter's scan. [The full size](time-at-full-size.md#faults-with-signatures) has run once.

@@ -65,7 +65,7 @@ Its hosts were quieter than the first cluster's, so **the difference between the
 | Its nine complete joins | 108-323 s; 37 | Serve: within 8 s of their predecessor's stop. Complete: 148, 323, 323 s | Joiner 2.1-2.3 of 4, source 3.6 | Source 80-110 MB/s | Joiner 190-215 MB/s, busy 40% | The source, which delays a copy while its own batches are late | The last had 2 cores withheld, fell a minute behind, and needed a second snapshot |
 | Recovery, at 15,000/s | A relay paused for 30 s: 11 s; 15. A region cut off for 60 s: 29 s; 30 | The region's relay and voter: 27, 29, 29 s | 3.5-3.7 | 14-50 MB/s in | Voter 418 MB/s, busy 76% | Its processors and its disk | Both ended together. The load was 12,500/s meanwhile, because their own clients could not write |
 
-The later repairs of the delta log and of receipts (K1025, K1033) have not run at this size. The first makes deltas give way on a short disk, as these were.
+The later repairs of the delta log and of receipts (K1025, K1033) ran only [with the signatures](#faults-with-signatures). The first makes deltas give way on a short disk, as these were.
 No answer was wrong in any run, and no read-back missed a saved write.
 
 **T24 at 15,000 edits/s,** with the faults overlapping in one run of 350 s:
@@ -111,3 +111,18 @@ The followers' disks were the limit, at 400 to 490 MB/s and busy up to 88%: the 
 **The question.** [Signatures](batch-signatures.md) add 15 µs to each edit on every node, and a joiner now needs a voter that still has its cut, of which the peak retains 20 s.
 The joiner's backlog (K1026), the store's reserve (K1073), the limits on replicas' calls (K953) and the rebased edits (K1035) have also run only on small stores.
 Do joins and recoveries still end at the full size? The cluster above is the smallest that shows it, with two joiners instead of three.
+
+One run of 540 s on 3c44fe5d, after an import of 268 s. Two replicas joined at all times. No host withheld more than 0.7 cores at the peak, so this cluster was the quietest, and its figures overstate any gain.
+No answer was wrong, and no read-back missed a saved write.
+
+| Phase | Result | Target |
+|---|---|---|
+| 20,000 edits/s for 153 s | 19,919 saved/s. 10,327 (0.3%) were refused, all in the first minute, as the first joins began. The worst node showed a write after a p50 of 93 ms and a p99 of 198 | Missed |
+| Its cores | Writer 5.3, followers 3.4 to 3.8, relays 3.9 to 4.3: about 0.3 to 0.7 more than in T23 | |
+| Nine complete joins | The confirmed index was installed in 0.7 to 1.5 s, and no attempt failed. Complete in 74 to 141 s | |
+| At 15,000/s, a relay is paused for 30 s | Current after 14 s. No other region had a write refused | Met |
+| A voter is wiped | Admitted after 94 s, without help, and no write was refused | Met |
+| The writer is killed while that voter still copies | 5,163 writes were refused, and the slowest saved one took 0.9 s. It was live again 41 s after its start | Met |
+| eu-west is cut off for 60 s | Its relay was current after 26 s, and its voters after 28 and 34 s. One of them was stale again twice in the next 16 s. No other region had a write refused. Its first write was answered after 22 s | Met, except the 5 s |
+
+So joins and recoveries end. A returning region still waits for its whole backlog before it answers a write.
