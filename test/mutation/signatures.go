@@ -72,7 +72,7 @@ var signatureMutations = []mutation{
 	},
 	{
 		"signatures: let an earlier answer waive a snapshot's hash",
-		[]edit{{"replica/proofs.go", "case voter == nil:", "case voter == nil && !c.precedesSignatures.Load():"}},
+		[]edit{{"replica/proofs.go", "case voter == nil:", "case c.precedesSignatures.Load():\n\tcase voter == nil:"}},
 		"replica.TestEarlierAnswerOfAVoterWaivesNoSnapshotHash",
 	},
 	{
