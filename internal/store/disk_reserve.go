@@ -18,6 +18,8 @@ const (
 	reservedCheckpointCount = 2
 	// A share of the file system is reserved for other files that grow meanwhile, such as a voter's log.
 	reservedShareDivisor, maxReservedShareSize = 32, 1 << 30
+	// maxRefusalShareSize limits the part of that share in which new data is refused rather than delayed.
+	maxRefusalShareSize = 128 << 20
 )
 
 // Apply is applier.Apply, which first restores the reserve if b begins a segment.
@@ -36,14 +38,17 @@ func (s *Store) FillValues(records []kv.Record) error {
 	return s.filler.FillValues(records)
 }
 
-// restoreReserve runs the maintenance until the reserve is free. If that is idle first, and history beyond the retention will
-// be trimmed later, it returns ENOSPC. If nothing can be freed, or the maintenance fails, the caller may use the reserve.
+// restoreReserve runs the maintenance until the reserve is free. If that is idle first or fails, the caller may use the
+// reserve, except for its last part while history beyond the retention will be trimmed later. It then returns ENOSPC.
 func (s *Store) restoreReserve(target *openSegment) error {
 	if s.options.GetDiskSpace == nil || s.buffers.isOpen(target) {
 		return nil
 	}
-	for hasMore := true; s.planner.isWithinReserve(); {
+	for hasMore := true; s.planner.isWithinReserve(maxReservedShareSize); {
 		if !hasMore {
+			if !s.planner.isWithinReserve(maxRefusalShareSize) {
+				return nil
+			}
 			return s.checkExcessHistory()
 		}
 		var err error
@@ -72,9 +77,9 @@ func (s *state) checkExcessHistory() error {
 	return nil
 }
 
-// measureFreeSize returns the bytes that are free once the sealed segments and a checkpoint are written, and the reserve for all else.
+// measureFreeSize returns the bytes that are free once the sealed segments and a checkpoint are written, and the size of the file system.
 // Without Options.GetDiskSpace, or if that fails, the space is unlimited.
-func (p *planner) measureFreeSize() (freeSize, reservedSize int64) {
+func (p *planner) measureFreeSize() (freeSize, totalSize int64) {
 	if p.options.GetDiskSpace == nil {
 		return math.MaxInt64, 0
 	}
@@ -88,10 +93,10 @@ func (p *planner) measureFreeSize() (freeSize, reservedSize int64) {
 	for _, sealed := range p.buffers.sealed {
 		freeSize -= sealed.GetSize()
 	}
-	return freeSize, reservedSegmentCount*p.options.SegmentSize + min(space.TotalSize/reservedShareDivisor, maxReservedShareSize)
+	return freeSize, space.TotalSize
 }
 
-func (p *planner) isWithinReserve() bool {
-	freeSize, reservedSize := p.measureFreeSize()
-	return freeSize < reservedSize
+func (p *planner) isWithinReserve(maxShareSize int64) bool {
+	freeSize, totalSize := p.measureFreeSize()
+	return freeSize < reservedSegmentCount*p.options.SegmentSize+min(totalSize/reservedShareDivisor, maxShareSize)
 }

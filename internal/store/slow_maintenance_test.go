@@ -120,3 +120,18 @@ func TestStoreRecoversAfterMaintenanceFallsBehind(t *testing.T) {
 func TestStoreRecoversAfterHistoryThatCannotBeTrimmedYetFillsItsDisk(t *testing.T) {
 	require.NoError(t, checkRecoveryAfterOverwrites(t, 1, time.Minute))
 }
+
+func TestStoreAcceptsExcessHistoryUntilItsDiskIsNearlyFull(t *testing.T) {
+	for availableSize, expectedErr := range map[int64]error{800 << 20: nil, 100 << 20: syscall.ENOSPC} {
+		f := newFixture(t, newModel(1), configureDiskUse, func(options *store.Options) {
+			options.GetDiskSpace = func() (vfs.Space, error) { return vfs.Space{TotalSize: 64 << 30, AvailableSize: availableSize}, nil }
+			options.Retention.MinAge = time.Minute
+		})
+		journal, value := batchtest.NewJournal(), f.model.drawBytes(10_000)
+		var err error
+		for applyCount := 0; applyCount < 300 && err == nil; applyCount++ {
+			err = f.Apply(journal.BuildBatch(batchtest.Write{Key: "key", Value: value}))
+		}
+		require.ErrorIs(t, err, expectedErr, "%d bytes are available", availableSize)
+	}
+}
