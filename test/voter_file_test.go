@@ -2,8 +2,11 @@ package test
 
 import (
 	"os"
+	"regexp"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,4 +31,29 @@ func TestCorrectedFileEndsAVotersWarning(t *testing.T) {
 	s.waitForStatus([]string{name}, func(status *api.NodeStatus) bool {
 		return status.State == "live" && !hasWarning(status) // A stale voter gives no such warning.
 	})
+}
+
+func TestWriterMovesToAReloadedPreferredRegion(t *testing.T) {
+	s := startCluster(t, devcluster.Options{})
+	for _, name := range s.listVoters() {
+		path := s.cluster.GetConfigPath(name)
+		text, err := os.ReadFile(path)
+		require.NoError(t, err)
+		text = regexp.MustCompile(`preferred_writer_region = .*`).ReplaceAll(text, []byte(`preferred_writer_region = "eu-west"`))
+		require.NoError(t, os.WriteFile(path, text, 0o600))
+	}
+	s.waitForStatus(s.listVoters(), func(status *api.NodeStatus) bool { return strings.HasPrefix(status.Writer, "eu-west") })
+}
+
+func TestVoterDoesNotReloadFromAPipe(t *testing.T) {
+	s := startCluster(t, devcluster.Options{})
+	path := s.cluster.GetConfigPath("eu-west-voter-1")
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, syscall.Mkfifo(path, 0o600))
+	time.Sleep(2 * time.Second) // Two reload intervals.
+	pipe, err := os.OpenFile(path, os.O_WRONLY|syscall.O_NONBLOCK, 0)
+	if err == nil {
+		require.NoError(t, pipe.Close())
+	}
+	require.ErrorIs(t, err, syscall.ENXIO, "the pipe has a reader")
 }

@@ -27,7 +27,7 @@ type Voter struct {
 	DisableCompression bool    `toml:"disable_compression,omitempty"`
 	History            History `toml:"history,omitempty"`
 	Voters             []Slot  `toml:"voters"`
-	// Path is the file from which a running voter reloads Voters, or empty.
+	// Path is the file from which a running voter reloads Voters and PreferredWriterRegion, or empty.
 	Path string `toml:"-"`
 }
 
@@ -78,20 +78,28 @@ func (v *Voter) Validate() error {
 	if v.Cluster == "" {
 		return errors.New("cluster is not set")
 	}
-	if err := ValidateSlots(v.Voters); err != nil {
+	if err := v.ValidateVoters(); err != nil {
 		return err
 	}
 	if v.GetSlotIndex() < 0 {
 		return fmt.Errorf("name %q is not one of the voters", v.Name)
 	}
-	isPreferred := func(slot Slot) bool { return slot.Region == v.PreferredWriterRegion }
-	if v.PreferredWriterRegion != "" && !slices.ContainsFunc(v.Voters, isPreferred) {
-		return fmt.Errorf("preferred_writer_region %q has no voter", v.PreferredWriterRegion)
-	}
 	if v.History.Duration.Duration < 0 || v.History.Bytes < 0 || v.History.MinFreeBytes < 0 {
 		return fmt.Errorf("history of %v and %d bytes, with %d bytes free, is negative", v.History.Duration, v.History.Bytes, v.History.MinFreeBytes)
 	}
 	return v.Common.Validate()
+}
+
+// ValidateVoters is Validate for Voters and PreferredWriterRegion.
+func (v *Voter) ValidateVoters() error {
+	if err := ValidateSlots(v.Voters); err != nil {
+		return err
+	}
+	isPreferred := func(slot Slot) bool { return slot.Region == v.PreferredWriterRegion }
+	if v.PreferredWriterRegion != "" && !slices.ContainsFunc(v.Voters, isPreferred) {
+		return fmt.Errorf("preferred_writer_region %q has no voter", v.PreferredWriterRegion)
+	}
+	return nil
 }
 
 // ValidateSlots returns an error unless slots are distinct and survive the loss of any region (I1).

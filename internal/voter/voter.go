@@ -221,8 +221,9 @@ func (v *Voter) Run(ctx context.Context) error {
 		v.timer.Reset(0)
 	})
 
+	go v.runConfigurationReload(ctx) // Outside group, because a read from a hung mount cannot be canceled.
 	group.Go(func() error { return v.runStoreWriter(ctx) })
-	for _, loop := range []func(context.Context){v.runDisk, v.runDiskRecovery, v.runDeferredEvents, v.runStoreSync, v.runSecretSync, v.runMonitor, v.runConfigurationReload} {
+	for _, loop := range []func(context.Context){v.runDisk, v.runDiskRecovery, v.runDeferredEvents, v.runStoreSync, v.runSecretSync, v.runMonitor} {
 		group.Go(func() error {
 			loop(ctx)
 			return nil

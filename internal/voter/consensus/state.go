@@ -95,6 +95,9 @@ func (s *baseState) isPreVoting(p *peer) bool {
 	return s.peers.isPresent(p) && p.report.SeeksWriter && p.report.Epoch == s.state.Epoch
 }
 
+// SetPreferredRegion replaces Options.PreferredRegion.
+func (m *StateMachine) SetPreferredRegion(region string) { m.preferredRegion = region }
+
 // compareRegions is positive if only a is in the preferred region, and negative if only b is.
 func (s *baseState) compareRegions(a, b batch.Voter) int {
 	return compareBools(a.Region == s.preferredRegion, b.Region == s.preferredRegion)
