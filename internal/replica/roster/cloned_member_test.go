@@ -49,3 +49,19 @@ func TestConfirmationWaitsForTheOriginalOfAClonedNode(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "K1008", err, "without the original")
 }
+
+// The node has stopped without a quorum, so its entry remains. Its files then move to another disk.
+func TestNodeWithMovedFilesReplacesItsEntry(t *testing.T) {
+	j := newTestJournal(t)
+	disk := t.TempDir()
+	startNode := func(directoryStamp string) *Member {
+		location, err := OpenLocation(LocationOptions{FS: vfs.OS{}, DataDirectory: disk, DirectoryStamp: directoryStamp, NewDirectoryID: rand.Text()})
+		require.NoError(t, err)
+		return j.registerMember(j.newMember(location))
+	}
+	startNode("old disk")
+	moved := startNode("new disk")
+	confirmation := j.startConfirmation()
+	j.sendReport("", j.head.Index, moved)
+	knownbug.ExpectFailure(t, "K1248", j.getResult(confirmation).Err, "may still answer")
+}

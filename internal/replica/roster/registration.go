@@ -134,8 +134,8 @@ func (a *Agent) Deregister(ctx context.Context) {
 		return
 	}
 	if err := a.deregisterThroughVoters(context.WithoutCancel(ctx)); err != nil {
-		a.options.Logger.Warn("unless its removal was saved, the node stays in the roster until it starts again with this data directory, "+
-			"or you run tidemark fleet remove", "error", err)
+		a.options.Logger.Warn("unless its removal was saved, the node stays in the roster until it starts again with this data directory "+
+			"(not a copy of it), or you run tidemark fleet remove", "error", err)
 	}
 }
 

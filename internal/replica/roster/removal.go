@@ -114,12 +114,18 @@ func (t *PositionTable) selectRows(removal Removal, now time.Duration) (rows []r
 		return nil, err
 	}
 	agentRows, runningAgentNames := t.selectAgents(removal)
-	rows = append(rows, agentRows...)
+	// An administrator names a running node to remove its earlier entries, while an agent on that machine may still have consumers.
+	// The role remover names a machine that is gone.
+	keepsAgents := removal.MayRemovePlaceholders && removal.SilentForNanos == 0 && len(removal.Names) > 0
+	rows = append(rows, slices.DeleteFunc(agentRows, func(row removedRow) bool {
+		return keepsAgents && slices.Contains(runningNames, row.Name)
+	})...)
 	isBlocking := func(name string) bool {
 		return len(removal.Names) > 0 && !slices.ContainsFunc(rows, func(row removedRow) bool { return row.Name == name })
 	}
 	if index := slices.IndexFunc(runningNames, isBlocking); index >= 0 {
-		return nil, fmt.Errorf("node %q is running; it leaves the roster when it is stopped", runningNames[index])
+		return nil, fmt.Errorf("node %q is running; it leaves the roster when it is stopped "+
+			"(to remove a silent agent with that name, pass --silent-for %v)", runningNames[index], SilenceTimeout)
 	}
 	if index := slices.IndexFunc(runningAgentNames, isBlocking); index >= 0 {
 		return nil, newRunningAgentError(runningAgentNames[index])

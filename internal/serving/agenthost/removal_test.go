@@ -1,6 +1,7 @@
 package agenthost
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -51,4 +52,34 @@ func TestRunningAgentDoesNotBlockTheRemovalOfANodeWithItsName(t *testing.T) {
 	plan, err := c.planRemoval(&peerpb.RemoveMembersRequest{Names: []string{"edge"}})
 	require.NoError(t, err)
 	require.Equal(t, []clusterstate.Change{{Table: clusterstate.ExpiredMembers, Key: "edge"}}, peerpb.DecodeStateRows(plan.Update.Changes))
+}
+
+func TestRemovalByNameKeepsTheSilentAgentOfARunningNode(t *testing.T) {
+	c := newTestCluster(t)
+	const name = "edge"
+	c.addHost().startAgent(name, "a/").Close()
+	c.settle()
+	c.clock.Advance(time.Minute)
+	c.appendBatch()
+	c.settle()
+	c.appendBatch(clusterstate.Change{Table: clusterstate.Roster, Key: "node", Value: (&peerpb.RosterEntry{MemberId: 5, Name: name}).Encode()})
+	planRemoval := func(silentFor time.Duration) (roster.RemovalPlan, error) {
+		liveness := c.newConfirmation("")
+		// A process that registers during the removal is running.
+		entry := &peerpb.RosterEntry{MemberId: rand.Uint64() | 1, Name: name}
+		c.appendBatch(clusterstate.Change{Table: clusterstate.Roster, Key: "node", Value: entry.Encode()})
+		request := &peerpb.RemoveMembersRequest{Names: []string{name}, SilentForNanos: int64(silentFor)}
+		return c.getTable().PlanRemoval(roster.Removal{RemoveMembersRequest: request, Liveness: liveness, MayRemovePlaceholders: true}, 0, nil)
+	}
+	_, err := planRemoval(0)
+	require.ErrorContains(t, err, "--silent-for")
+
+	plan, err := planRemoval(roster.SilenceTimeout)
+	require.NoError(t, err)
+	require.Equal(t, []string{name}, plan.RemovedNames)
+
+	c.appendBatch(clusterstate.Change{Table: clusterstate.ExpiredMembers, Key: "earlier", Value: (&peerpb.RosterEntry{MemberId: 3, Name: name}).Encode()})
+	plan, err = planRemoval(0)
+	require.NoError(t, err)
+	require.Equal(t, []clusterstate.Change{{Table: clusterstate.ExpiredMembers, Key: "earlier"}}, peerpb.DecodeStateRows(plan.Update.Changes))
 }
