@@ -4,12 +4,19 @@ groups:
   - name: tidemark
     rules:
       - alert: TidemarkNoWriter
-        expr: absent(tidemark_voter_is_writer == 1)
+        expr: max(tidemark_voter_is_writer) == 0
         for: 30s
         labels: {severity: page}
         annotations:
           summary: No voter is a live writer, so writes are refused and every node is stale.
           runbook: Lost majority
+      - alert: TidemarkNoVoterScraped
+        expr: absent(tidemark_voter_is_writer)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: No voter answers Prometheus. All are down or unreachable, or deny it, as after a restore until `tidemark admin permissions approve`.
+          runbook: Restore, Lost majority
       - alert: TidemarkVoterMissing
         expr: max(tidemark_voters_missing) > 0
         for: 5m
@@ -42,6 +49,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} agents are {{ $labels.state }}, and make the confirmations of their keys fail. `tidemark fleet` names them."
+          runbook: Silent node
+      - alert: TidemarkAgentStalled
+        # Under load some agent always lags, so only an index that does not advance counts.
+        expr: count(tidemark_fleet_agent_pending_index > 0 and changes(tidemark_fleet_agent_pending_index[2m]) == 0) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: An agent's consumer activates no changes, so the confirmations of its keys fail. `tidemark fleet` names it.
           runbook: Silent node
       - alert: TidemarkNodeDown
         expr: up{job="tidemark"} == 0

@@ -232,6 +232,11 @@ func (t *PositionTable) ListAgents() *peerpb.FleetAgents {
 		})
 	}
 	agents := &peerpb.FleetAgents{StateCounts: map[string]uint64{}}
+	for _, row := range rows[AgentLagging] {
+		if group, _ := row.getGroup(); group.IsLagging && (agents.OldestPendingIndex == 0 || group.Index < agents.OldestPendingIndex) {
+			agents.OldestPendingIndex = group.Index + 1
+		}
+	}
 	for index, selected := range rows {
 		state := AgentState(index)
 		agents.StateCounts[state.String()] = uint64(len(selected))

@@ -406,3 +406,24 @@ func BenchmarkThirtyThousandAgents(b *testing.B) {
 		}
 	})
 }
+
+func TestOldestPendingIndexStaysWhileAnAgentIsStalled(t *testing.T) {
+	c := newTestCluster(t)
+	host := c.addHost()
+	stalled, advancing := host.startAgent("stalled", "a/"), host.startAgent("advancing", "a/")
+	putKeyAndGetIndex := func() uint64 {
+		advancing.activateHead()
+		c.putKey("a/1")
+		c.requireResult("a/1", "waiting, advancing lagging, stalled lagging")
+		return c.getTable().ListAgents().OldestPendingIndex
+	}
+	firstIndex := putKeyAndGetIndex()
+	require.NotZero(t, firstIndex)
+	require.Equal(t, firstIndex, putKeyAndGetIndex())
+	stalled.activateHead()
+	require.Greater(t, putKeyAndGetIndex(), firstIndex)
+	stalled.activateHead()
+	advancing.activateHead()
+	c.requireResult("a/1", "complete")
+	require.Zero(t, c.getTable().ListAgents().OldestPendingIndex)
+}

@@ -1125,9 +1125,11 @@ type FleetAgents struct {
 	// The number of agents in each state: "live", "lagging", "rejecting", "silent" or "expired".
 	StateCounts map[string]uint64 `protobuf:"bytes,1,rep,name=state_counts,json=stateCounts,proto3" json:"state_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Up to 1,000 agents that are not live, in the order of a confirmation's result.
-	Listed        []*FleetAgent `protobuf:"bytes,2,rep,name=listed,proto3" json:"listed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Listed []*FleetAgent `protobuf:"bytes,2,rep,name=listed,proto3" json:"listed,omitempty"`
+	// The index of the oldest batch that an agent in the state "lagging" has not activated, or 0 if there is none.
+	OldestPendingIndex uint64 `protobuf:"varint,3,opt,name=oldest_pending_index,json=oldestPendingIndex,proto3" json:"oldest_pending_index,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *FleetAgents) Reset() {
@@ -1172,6 +1174,13 @@ func (x *FleetAgents) GetListed() []*FleetAgent {
 		return x.Listed
 	}
 	return nil
+}
+
+func (x *FleetAgents) GetOldestPendingIndex() uint64 {
+	if x != nil {
+		return x.OldestPendingIndex
+	}
+	return 0
 }
 
 type FleetAgent struct {
@@ -2068,10 +2077,11 @@ const file_internal_transport_peerpb_fleet_proto_rawDesc = "" +
 	"\x13max_staleness_nanos\x18\x03 \x01(\x03R\x11maxStalenessNanos\x127\n" +
 	"\aexpired\x18\x04 \x03(\v2\x1d.tidemark.peer.v1.FleetMemberR\aexpired\x125\n" +
 	"\x06agents\x18\x05 \x01(\v2\x1d.tidemark.peer.v1.FleetAgentsR\x06agents\x12%\n" +
-	"\x0eoutdated_names\x18\x06 \x03(\tR\routdatedNames\"\xd6\x01\n" +
+	"\x0eoutdated_names\x18\x06 \x03(\tR\routdatedNames\"\x88\x02\n" +
 	"\vFleetAgents\x12Q\n" +
 	"\fstate_counts\x18\x01 \x03(\v2..tidemark.peer.v1.FleetAgents.StateCountsEntryR\vstateCounts\x124\n" +
-	"\x06listed\x18\x02 \x03(\v2\x1c.tidemark.peer.v1.FleetAgentR\x06listed\x1a>\n" +
+	"\x06listed\x18\x02 \x03(\v2\x1c.tidemark.peer.v1.FleetAgentR\x06listed\x120\n" +
+	"\x14oldest_pending_index\x18\x03 \x01(\x04R\x12oldestPendingIndex\x1a>\n" +
 	"\x10StateCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x99\x01\n" +

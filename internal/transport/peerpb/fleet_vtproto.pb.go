@@ -1018,6 +1018,11 @@ func (m *FleetAgents) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OldestPendingIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestPendingIndex))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Listed) > 0 {
 		for iNdEx := len(m.Listed) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Listed[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2190,6 +2195,9 @@ func (m *FleetAgents) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.OldestPendingIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldestPendingIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4985,6 +4993,25 @@ func (m *FleetAgents) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestPendingIndex", wireType)
+			}
+			m.OldestPendingIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestPendingIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
