@@ -17,7 +17,7 @@ The store removes a file only after a new checkpoint is durable, and `Maintain` 
 **Fix.** The store keeps a reserve: the segments that wait for their flush, two checkpoints, four segments, and a 32nd of the file system up to 1 GiB (`store/disk_reserve.go`).
 
 - Within the reserve, `Apply` and `FillValues` run the maintenance themselves before they begin a segment. The node lags, and keeps the space that it needs to free more.
-- If the maintenance is idle, and `MinAge` or a pin holds history beyond the retention, they fail with `ENOSPC` until that is trimmed.
+- If the maintenance is idle, and `MinAge` or a pin holds history beyond the retention, they fail with `ENOSPC` until that is trimmed. Since [K1280](K1280-reserve-refuses-writes-early.md), that holds only in the last part of the reserve.
 - A compaction copies no more than half of the free space before a checkpoint removes its victims.
 - If nothing can be freed, the store uses the reserve, and the disk fills as before. That disk is too small.
 

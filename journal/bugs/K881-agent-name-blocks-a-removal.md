@@ -9,6 +9,6 @@
 **Fix.** Nodes and agents are selected together. A running one blocks the command only if no silent row of either kind has its name, as was already the rule within each kind.
 
 **Cost.** A removal that is meant for a replica that still runs now takes a cut-off agent with the same name, instead of being refused. The same command took that agent before, as soon as the replica had stopped.
-An option for the owner was rejected, because an autoscaler's hook knows only the name.
+An option for the owner was rejected, because an autoscaler's hook knows only the name. Since [K1245](K1245-removal-of-a-running-node-takes-its-agent.md), only the role `remover` has this cost.
 
 **Test.** `agenthost.TestRunningAgentDoesNotBlockTheRemovalOfANodeWithItsName`. The tester's cases cover both directions.

@@ -648,3 +648,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1291](K1291-cluster-state-is-exported-before-its-refusal.md): `GetClusterState` exports the state before it refuses
 - [K1220 to K1223](K1220-K1223-gaps-in-the-signatures.md): forged data around `admin upgrade`, a joiner that keeps a forging source, and slow hashes of snapshots
 - [K1292](K1292-late-replicas-stay-in-the-tree.md): several late replicas delay a healthy one (open)
+- [K1245](K1245-removal-of-a-running-node-takes-its-agent.md): `fleet remove` for a running node takes a stopped agent with its name
+- [K1246, K1247 and K1257](K1246-K1247-reload-of-the-voter-file.md): the reload of a voter's file omits the preferred region, and can block the exit
+- [K1248](K1248-moved-files-leave-an-entry.md): files that move after a stop of the whole cluster leave entries (open)
+- [K1255, K1256 and K1258](K1255-K1258-gaps-in-alerts-and-runbooks.md): no alert for a stalled OPA, a misleading page after a restore, and a missing step in a runbook
+- [K1280](K1280-reserve-refuses-writes-early.md): voters refuse batches with 800 MiB free
