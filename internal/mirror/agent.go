@@ -44,14 +44,6 @@ type Activation struct {
 	ConsumerCount              uint32
 }
 
-// getConsumerCount accepts nil.
-func (a *Activation) getConsumerCount() uint32 {
-	if a == nil {
-		return 0
-	}
-	return a.ConsumerCount
-}
-
 // agent is the part of a Machine that registers, and that reports activations.
 type agent struct {
 	AgentOptions
@@ -162,7 +154,7 @@ func (m *Machine) applyAgentStatus(s *stream, status *api.AgentStatus, now time.
 	}
 	switch status.State {
 	case api.AgentState_AGENT_STATE_REGISTERED:
-		if a.registrationIndex == 0 && a.refusal == nil && status.ConsumerCount > a.activation.getConsumerCount() {
+		if a.registrationIndex == 0 && a.refusal == nil && status.ConsumerCount > 0 { // The row may count other consumers than the activation does.
 			a.activation, a.hasUnreadCount = nil, true
 		}
 		a.isRegistered, a.registrationIndex, a.hasNews = true, status.Index, true

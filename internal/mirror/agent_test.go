@@ -73,7 +73,7 @@ func TestAgentThatAllowsStaleReadsDeliversWithoutARegistration(t *testing.T) {
 func TestLateRegistrationConfirmsNothingPastTheConsumersOfAnEarlierProcess(t *testing.T) {
 	m, first := newTestAgent(t, true)
 	first.renewFor(staleStartDelay, nil)
-	m.activateState()
+	m.machine.ReportActivation(Activation{Position: Position{m.machine.state.ClusterID, 10, 10}, ConsumerCount: 1}, m.now) // K1314: an equal count is of other consumers.
 	require.Nil(t, first.getNextReport().ConsumerCount)
 	first.sendStatus(11, &api.AgentStatus{State: api.AgentState_AGENT_STATE_REGISTERED, Index: 11, ConsumerCount: 1})
 	m.activateState()

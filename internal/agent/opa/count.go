@@ -45,6 +45,15 @@ func (s *consumerSet) getRequiredCount(now time.Time) opaCount {
 	return opaCount{expected, min(max(expected, holders), expected+maxConsumerCount)}
 }
 
+// getCountToSave adds the journal's OPAs to getRequiredCount. While their number is unknown, it makes the successor wait for the expiry.
+func (m *machine) getCountToSave(now time.Time) opaCount {
+	required := m.getRequiredCount(now)
+	if !m.hasJournalCount && required.holders > 0 && m.needsExpiry() && !now.After(m.inheritedValidUntil) {
+		required.holders = required.expected + maxConsumerCount
+	}
+	return required
+}
+
 // isInJournal reports whether the journal covers required, whether or not it has saved the latest report.
 func (m *machine) isInJournal(required opaCount) bool {
 	return m.registeredCount.coversCount(required) && m.reportedCount.coversCount(required)
@@ -52,13 +61,13 @@ func (m *machine) isInJournal(required opaCount) bool {
 
 // mayServeNewOPA reports whether the successor would wait for each OPA of this process.
 func (m *machine) mayServeNewOPA(now time.Time) bool {
-	required := m.getRequiredCount(now)
+	required := m.getCountToSave(now)
 	return m.isInJournal(required) || m.allowStale && (!m.hasLocalCount || m.localCount.coversCount(required))
 }
 
 // saveLocalCount keeps the required count on the local disk for as long as the journal lacks it.
 func (m *machine) saveLocalCount(save func(count int) error, now time.Time) (isChanged bool) {
-	required := m.getRequiredCount(now)
+	required := m.getCountToSave(now)
 	if m.isInJournal(required) || !m.allowStale && m.localCount == (opaCount{}) {
 		required = opaCount{}
 	}
@@ -75,8 +84,8 @@ func (m *machine) saveLocalCount(save func(count int) error, now time.Time) (isC
 
 // updateReportedCount keeps at most one change in flight, so that the journal has either registeredCount or reportedCount.
 func (m *machine) updateReportedCount(now time.Time) {
-	if !m.current.IsRegistered && m.registeredCount == (opaCount{}) {
-		expected := m.countConsumers() // With a surplus, the mirror would not notice that the row has more OPAs.
+	if !m.hasJournalCount {
+		expected := m.countConsumers() // A surplus in maxReportedCount would hide the counts of other processes.
 		m.reportedCount = opaCount{expected, expected}
 	} else if m.reportedCount == m.registeredCount {
 		m.reportedCount = m.getRequiredCount(now)

@@ -2,6 +2,7 @@ package opa
 
 import (
 	"errors"
+	"strconv"
 	"testing"
 	"time"
 
@@ -79,6 +80,54 @@ func TestOPAThatStartsDuringAnOutageOutlastsARestart(t *testing.T) {
 	reconnectOPA(t, opa)
 	require.True(t, h.isConfirmed())
 	require.Zero(t, h.savedCount, "the journal has the count")
+}
+
+// restartCutOff starts a process that does not know the journal's count, and returns the function that lets it read that count.
+func (h *host) restartCutOff() (readCount func()) {
+	journalCount := h.journalCount
+	h.isCutOff, h.journalCount, h.snapshot.IsRegistered = true, 0, false
+	h.restartAgent(-1)
+	return func() {
+		h.isCutOff, h.journalCount = false, journalCount
+		h.advanceTime(0)
+	}
+}
+
+// startProbedOPA starts an OPA beside an agent that is not registered.
+func (h *host) startProbedOPA(t *testing.T) *modelOPA {
+	opa := &modelOPA{host: h}
+	require.False(t, opa.receiveResponse())
+	opa.sendReport()
+	opa.catchUp(t)
+	return opa
+}
+
+// K1314 with one restart, and K1311 with more.
+func TestOPAThatStartsDuringAnOutageDoesNotConfirmForAnEarlierOne(t *testing.T) {
+	for restartCount := 1; restartCount <= 3; restartCount++ {
+		t.Run(strconv.Itoa(restartCount), func(t *testing.T) {
+			h := newHost()
+			h.startOPA(t)
+			h.saveWrite()
+			readCount := h.restartCutOff()
+			second := h.startProbedOPA(t)
+			for range restartCount - 1 {
+				h.restartCutOff()
+				reconnectOPA(t, second)
+			}
+			h.reportActivation()
+			readCount()
+			require.False(t, h.isConfirmed(), "the records have not reached the registration")
+			h.snapshot.IsRegistered = true
+			h.advanceTime(0)
+			require.False(t, h.isConfirmed())
+			h.advanceTime(testValidity + time.Second)
+			require.True(t, h.isConfirmed())
+			require.True(t, h.isConfirmed())
+			require.Equal(t, 1, h.journalCount)
+			require.Zero(t, h.savedCount)
+		})
+	}
 }
 
 // K1126.

@@ -46,6 +46,8 @@ type machine struct {
 
 	// registeredCount is what the journal has for the agent, and reportedCount what it is to have. No count above maxReportedCount is from this process.
 	registeredCount, reportedCount, maxReportedCount opaCount
+	// hasJournalCount is false until this process has read the count of the earlier ones from the journal.
+	hasJournalCount bool
 	// localCount is what the local disk has, if hasLocalCount is true.
 	localCount    opaCount
 	hasLocalCount bool
@@ -93,8 +95,9 @@ func newMachine(options Options, runID uint64, now time.Time) *machine {
 
 func (m *machine) setSnapshot(snapshot *delivery.Snapshot, encodedCount int) {
 	registeredCount := decodeCount(encodedCount)
-	isFirstRegistered := snapshot.IsRegistered && (m.current == nil || !m.current.IsRegistered)
-	if isFirstRegistered || !m.maxReportedCount.coversCount(registeredCount) {
+	isFirstCount := !m.hasJournalCount && (snapshot.IsRegistered || encodedCount != 0) // The count can arrive before the records reach the registration.
+	m.hasJournalCount = m.hasJournalCount || isFirstCount
+	if isFirstCount || !m.maxReportedCount.coversCount(registeredCount) {
 		m.inheritConsumers(registeredCount)
 		m.reportedCount, m.maxReportedCount = registeredCount, m.maxReportedCount.mergeCount(registeredCount)
 	}
@@ -177,6 +180,8 @@ func (m *machine) getOfferTime(p *poll, active *offer, now time.Time) (_ time.Ti
 		return time.Time{}, false
 	case c.activated == nil && p.isReadRefused: // The agent's grant may have been withdrawn.
 		return time.Time{}, false
+	case m.current.SafeTime.IsZero() && now.UnixMilli() < minimum.validUntilMillis: // An invalid bundle would replace a valid one.
+		return time.UnixMilli(minimum.validUntilMillis), true
 	case c.rejected != nil && c.rejected.Generation == m.current.Generation:
 		return c.retryTime, true
 	case active != nil && active.snapshot.Generation == m.current.Generation && !m.needsOverlapProof(active):

@@ -369,3 +369,23 @@ func TestBundleThatIsAboutToExpireGetsEvenASmallExtension(t *testing.T) {
 	renewProof(600 * time.Millisecond)
 	require.True(t, opa.receiveResponse())
 }
+
+// K1312.
+func TestSnapshotWithoutASafeTimeReplacesNoValidBundle(t *testing.T) {
+	for _, learnsSafeTime := range []bool{true, false} {
+		h := newHost()
+		opa := h.startOPA(t)
+		h.restartAgent(1)
+		opa.connectionID, opa.poll, h.snapshot.SafeTime = 0, nil, time.Time{}
+		opa.beginPoll()
+		target, _, retryTime := h.answerPoll(opa.poll, h.now)
+		require.Nil(t, target)
+		require.WithinDuration(t, h.now.Add(testValidity), retryTime, 0)
+		if learnsSafeTime {
+			h.advanceTime(time.Second)
+		} else {
+			h.now = retryTime
+		}
+		require.True(t, opa.receiveResponse())
+	}
+}
