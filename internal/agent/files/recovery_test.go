@@ -371,3 +371,23 @@ func TestValueThatDoesNotFitKeepsNoFileOfAnEndedKey(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "ban\nlasting\n"+"lasting\n", string(loaded), "only the removal causes a reload")
 }
+
+// K1313. A full volume has no room for a second copy of the value.
+func TestChangeOfATTLWritesNoValueAgain(t *testing.T) {
+	d, now := openTestDirectory(t, t.TempDir()), time.Now()
+	valid, filePath := newBanSnapshot(now.Add(time.Hour).UnixMilli()), filepath.Join(d.path, currentName, "ban")
+	require.NoError(t, d.switchTree(valid))
+	original, err := os.Stat(filePath)
+	require.NoError(t, err)
+	renewed, builder := new(*valid), recordset.NewBuilder(valid.Records)
+	builder.PutRecord(&recordset.Record{Key: "ban", Value: []byte("2"), Version: 3, HasLease: true, TTLDeadline: now.Add(time.Minute).UnixMilli()})
+	renewed.Records = builder.Build()
+	for _, snapshot := range []*delivery.Snapshot{deliverytest.ApplyWrite(valid, map[string]string{"ban": deliverytest.Deleted}), renewed} {
+		_, err := d.removeEndedKeys(snapshot, now)
+		require.NoError(t, err)
+		info, err := os.Stat(filePath)
+		require.NoError(t, err)
+		require.True(t, os.SameFile(original, info))
+		require.Equal(t, snapshot == renewed, newFileRecord("ban", info).HasLease)
+	}
+}

@@ -116,17 +116,17 @@ func (u *treeUpdate) addMissingFiles(currentPath string) (err error) {
 	return err
 }
 
-// hasValue reports whether the file at filePath equals the one that addFile would write with mode.
-func (u *treeUpdate) hasValue(filePath string, info fs.FileInfo, value []byte, mode fs.FileMode) bool {
+// reuseFile reports whether the file at filePath has value, and then gives it mode. That changes at most whether it is marked as temporary.
+func (u *treeUpdate) reuseFile(filePath string, info fs.FileInfo, value []byte, mode fs.FileMode) bool {
 	if info.Size() != int64(len(value)) {
 		return false
 	}
 	treeInfo, err := u.root.Lstat(u.path) // Its mode shows the umask.
-	if err != nil || info.Mode() != mode&treeInfo.Mode() {
+	if err != nil || info.Mode()|ownerWriteMode != fileMode&treeInfo.Mode() {
 		return false
 	}
 	content, err := u.root.ReadFile(filePath)
-	return err == nil && bytes.Equal(content, value)
+	return err == nil && bytes.Equal(content, value) && (info.Mode() == mode&treeInfo.Mode() || u.root.Chmod(filePath, mode&treeInfo.Mode()) == nil)
 }
 
 // addFile also links an equal file that this process has not stamped, because the disk may have no room for a second copy of every file.
@@ -139,7 +139,7 @@ func (u *treeUpdate) addFile(record *recordset.Record, filePath, existingPath st
 	if record.HasLease {
 		mode = temporaryFileMode
 	}
-	if err != nil || !u.hasValue(existingPath, existing, record.Value, mode) || u.root.Link(existingPath, filePath) != nil {
+	if err != nil || !u.reuseFile(existingPath, existing, record.Value, mode) || u.root.Link(existingPath, filePath) != nil {
 		if err := u.root.WriteFile(filePath, record.Value, mode); err != nil {
 			return err
 		}
