@@ -23,12 +23,13 @@ func TestDefinitionThatTraefikSkipsFailsTheConfirmation(t *testing.T) {
 	require.Equal(t, "deny", traefik.getDecision("revoked"))
 	c.runScript(exitSuccess, "tidemark delete "+key+" --wait-fleet")
 
-	// This error appears only in Traefik's log.
-	output := c.runScript(exitSuccess, "tidemark put "+key+" 'tcp: {routers: {db: {rule: HostSNI(`*`), entryPoints: [web], service: db}}, "+
-		"services: {db: {loadBalancer: {servers: [{address: 127.0.0.1}]}}}}' --wait-fleet || true")
+	// These errors appear only in Traefik's log.
+	c.requireRejected("put "+key+" 'tcp: {routers: {db: {rule: HostSNI(`*`), entryPoints: [web], service: db}}, "+
+		"services: {db: {loadBalancer: {servers: [{address: 127.0.0.1}]}}}}'", "tcp.services.db", "missing port")
+	output := c.runScript(exitSuccess, "tidemark put "+key+" 'http: {routers: {shop: {rule: Host(`shop.invalid`), service: noop@internal, tls: {certResolver: missing}}}}' --wait-fleet || true")
 	var err error
 	if strings.Contains(output, "1 of 1 agents") {
-		err = errors.New("a server without a port is confirmed")
+		err = errors.New("a router with an unknown certResolver is confirmed")
 	}
 	knownbug.ExpectFailure(t, "K838", err, "is confirmed")
 }

@@ -15,6 +15,9 @@ A tester then found three more: an unknown top-level name, an invalid certificat
 A Traefik without `api`, as in the earlier `traefik.yml`, still works, but then an invalid rule or middleware is not detected.
 
 **Second reading.** The script can learn of a load only through Traefik's API and its routes, and the remaining errors are in neither. Parsing the log would depend on its level, format and destination, which the agent does not know.
-Each such error can be added to `check-traefik`, including the server without a port. That is unfinished work, not an impossibility; only a complete list is out of reach, since it changes with Traefik's version.
+Such errors can be added to `check-traefik` one by one; a complete list is out of reach, since it changes with Traefik's version.
+
+**Later fix.** `check-traefik` now refuses a TCP or UDP server without a port, and the expected failure has moved to an unknown `certResolver`.
+The resolvers are in Traefik's static configuration, which the agent does not read, so the files alone cannot decide that case.
 
 **Tests.** `traefik.TestFileThatTraefikWouldSkipIsNamed` and `test.TestDefinitionThatTraefikSkipsFailsTheConfirmation`, whose last step is expected to fail.

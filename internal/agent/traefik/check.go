@@ -3,6 +3,7 @@ package traefik
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/asn1"
@@ -13,6 +14,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"net"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -75,7 +77,7 @@ func CheckFiles(directory string) error {
 		return nil
 	})
 	for index := 0; index < len(ids) && err == nil; index++ {
-		err = checkReferences(ids[index], definitions)
+		err = cmp.Or(checkReferences(ids[index], definitions), checkServers(ids[index], definitions[ids[index]]))
 	}
 	return err
 }
@@ -311,6 +313,21 @@ func checkReferences(id objectID, definitions map[objectID]definition) error {
 			target := objectID{id.root, kind, strings.TrimSuffix(name, "@file")}
 			if _, exists := definitions[target]; kind != "" && isText && !exists && !strings.ContainsAny(target.name, "@,") {
 				return fmt.Errorf("%.60s in %.60q names the missing %.60s", id, definitions[id].filePath, target)
+			}
+		}
+	}
+	return nil
+}
+
+// checkServers returns an error if id is a TCP or UDP service with an address that Traefik skips.
+func checkServers(id objectID, service definition) error {
+	if id.kind != "services" || id.root != "tcp" && id.root != "udp" {
+		return nil
+	}
+	for _, server := range listElements(getField(getField(service.value, "loadBalancer"), "servers")) {
+		if address := getField(server, "address"); address != nil {
+			if _, _, err := net.SplitHostPort(fmt.Sprint(address)); err != nil {
+				return fmt.Errorf("%.60s in %.60q has an invalid server: %.100w", id, service.filePath, err)
 			}
 		}
 	}
