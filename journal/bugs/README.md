@@ -653,3 +653,4 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1248](K1248-moved-files-leave-an-entry.md): files that move after a stop of the whole cluster leave entries (open)
 - [K1255, K1256 and K1258](K1255-K1258-gaps-in-alerts-and-runbooks.md): no alert for a stalled OPA, a misleading page after a restore, and a missing step in a runbook
 - [K1280](K1280-reserve-refuses-writes-early.md): voters refuse batches with 800 MiB free
+- [K1310 to K1314](K1310-K1314-gaps-in-the-agent-fixes.md): an OPA that starts during an outage confirms for an earlier one, and three more gaps in the agent's fixes
