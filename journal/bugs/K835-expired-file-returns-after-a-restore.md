@@ -24,6 +24,9 @@ This file also claimed that a stored expiry time could not help, because a lease
 In a suspension the agent removes such a file with its first view. Without a view it waits 10 s first, so that an ordinary restart does not briefly remove a key that has been put again.
 If the first copy takes longer, such a key lacks its file until then, as it would in a running agent that is cut off. So does any key with a TTL if the wall clock is far ahead at the start.
 
+**Fourth fix (K1350).** A reviewer kept an expired file under plain `relatime`: a cut-off agent restarted again within those 10 s, after a read. The agent's pruning of the retired trees changes the file's link count, after which a read replaces a past access time.
+An agent that finds an overdue file now copies the deadline to its modification time, and resets that if the key has a new TTL. `files.TestOverdueFileKeepsItsDeadlineAfterARead` shows it.
+
 **What remains.** A read erases the deadline under `strictatime`, and under `relatime` from a day after it. A file system with coarse times loses the fraction. Such a file stays as before.
 A deadline that is stored apart from the access time, as in an extended attribute, would fix this, and has not been tried.
 

@@ -73,6 +73,7 @@ func Open(options Options) (*Output, error) {
 				o.inheritedDeadlines[record.Key] = record.TTLDeadline
 			} else if record.TTLDeadline != 0 {
 				o.inheritedDeadlines[record.Key] = now.Add(overdueFileDelay).UnixMilli()
+				markOverdueFile(opened.root, opened.currentPath, record)
 			}
 			return true
 		})

@@ -391,3 +391,21 @@ func TestChangeOfATTLWritesNoValueAgain(t *testing.T) {
 		require.Equal(t, snapshot == renewed, newFileRecord("ban", info).HasLease)
 	}
 }
+
+// K1350. Under relatime, a read replaces a past access time once the file's link count has changed.
+func TestOverdueFileKeepsItsDeadlineAfterARead(t *testing.T) {
+	options, deadline := Options{Directory: t.TempDir()}, time.Now().Add(-time.Hour).UnixMilli()
+	d := openTestDirectory(t, options.Directory)
+	require.NoError(t, d.switchTree(newBanSnapshot(deadline)))
+	require.NoError(t, d.close())
+	output, err := Open(options)
+	require.NoError(t, err)
+	defer output.Close()
+	getDeadlineAfterRead := func() int64 {
+		require.NoError(t, output.directory.root.Chtimes("current/ban", time.Now().Truncate(time.Second), time.Time{}))
+		return (&Output{options: options}).ReadRecord("ban").TTLDeadline
+	}
+	require.Equal(t, deadline, getDeadlineAfterRead())
+	require.NoError(t, output.directory.switchTree(newBanSnapshot(time.Now().Add(time.Hour).UnixMilli())))
+	require.NotEqual(t, deadline, getDeadlineAfterRead(), "the key has been put again")
+}

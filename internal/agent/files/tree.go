@@ -145,7 +145,11 @@ func (u *treeUpdate) addFile(record *recordset.Record, filePath, existingPath st
 		}
 	}
 	if record.HasLease { // A linked file may have the deadline of an earlier version.
-		_ = u.root.Chtimes(filePath, time.UnixMilli(record.TTLDeadline).Add(deadlineMark), time.Time{}) // Without it, the next process takes any deletion for the end of the TTL.
+		var writeTime time.Time
+		if err == nil && hasDeadlineMark(existing.ModTime()) { // It is that of markOverdueFile.
+			writeTime = time.Now()
+		}
+		_ = u.root.Chtimes(filePath, encodeDeadline(record.TTLDeadline), writeTime) // Without it, the next process takes any deletion for the end of the TTL.
 	}
 	info, err := u.root.Lstat(filePath)
 	if err == nil {
@@ -166,12 +170,28 @@ func (u *treeUpdate) syncChanges() error {
 	return cmp.Or(errs...)
 }
 
+func encodeDeadline(ttlDeadline int64) time.Time {
+	return time.UnixMilli(ttlDeadline).Add(deadlineMark)
+}
+
+func hasDeadlineMark(fileTime time.Time) bool {
+	return time.Duration(fileTime.Nanosecond())%time.Millisecond == deadlineMark
+}
+
+// markOverdueFile copies a past deadline to the modification time. Under relatime, the next read replaces an access time that precedes the last change of a link.
+func markOverdueFile(root *os.Root, treePath string, record *recordset.Record) {
+	_ = root.Chtimes(path.Join(treePath, record.Key), time.Time{}, encodeDeadline(record.TTLDeadline)) // Only a process that follows within overdueFileDelay needs it.
+}
+
 // newFileRecord returns the record of a file without its value. TTLDeadline is 0 if the access time may be that of a read.
 func newFileRecord(key string, info fs.FileInfo) *recordset.Record {
 	record, accessTime := &recordset.Record{Key: key, HasLease: info.Mode()&ownerWriteMode == 0}, time.Unix(info.Sys().(*syscall.Stat_t).Atim.Unix())
-	isMarked := time.Duration(accessTime.Nanosecond())%time.Millisecond == deadlineMark
-	if record.HasLease && (isMarked || accessTime.After(time.Now())) {
+	switch {
+	case !record.HasLease:
+	case hasDeadlineMark(accessTime) || accessTime.After(time.Now()):
 		record.TTLDeadline = accessTime.UnixMilli()
+	case hasDeadlineMark(info.ModTime()):
+		record.TTLDeadline = info.ModTime().UnixMilli()
 	}
 	return record
 }
