@@ -25,4 +25,4 @@ Without `--opa-count`, a restarted OPA waits for one write before its first bund
 
 **Tests.** Those in `internal/agent/opa/count_test.go`. Two earlier tests expected `--opa-count` to forget an OPA with a valid bundle at once, and now wait for its expiry.
 
-The original script of K832 starts an agent with `--allow-stale` and no directory, so its setup now meets the last of those delays. It needs `--data-dir` on that agent, and no other change.
+The original script of K832 starts an agent with `--allow-stale` and no directory, so its setup now meets the last of those delays. It needs `--data-dir` on that agent, as in [the adapted copy](../../experiments/persisted-opa/persisted_opa_gets_older_bundle.py).

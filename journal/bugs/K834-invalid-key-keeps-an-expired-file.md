@@ -17,6 +17,9 @@ An etcd lease has no end that the agent knows, so any deletion of such a key cou
 A temporary key that is overwritten while the records are rejected keeps its earlier value, like every other key. That write's confirmation fails.
 
 **Second reading.** The limits hold for as long as a mirror receives only net changes. An agent that has missed the history sees the same two states whether the key expired or a transaction deleted it, and the right results differ.
-The same holds for a [shortened TTL](K1017-expiry-beside-an-invalid-key-keeps-the-file.md). That is no proof that no fix exists: a deletion could carry its cause, for as long as the node has the history. It needs a change of the mirror's protocol, and has not been tried.
+The same holds for a [shortened TTL](K1017-expiry-beside-an-invalid-key-keeps-the-file.md). That is no proof that no fix exists: a deletion could carry its cause, for as long as the node has the history. It needs a change of the mirror's protocol, and has not been built.
+By reading, it would cover only an agent that keeps running: a restarted one receives a whole snapshot, which has no deletions. Without TLS, an event's author does not tell an expiry from a client's deletion either.
+
+**Another failed attempt.** The agent removed a file only if this process had seen its TTL end, and made every other one permanent. The expected failure then passed, and four other tests failed, because the files of keys that end while the agent is down stayed. That is the worse bug.
 
 **Test.** `files.TestInvalidKeyDoesNotKeepTheFileOfAnEndedKey`, `files.TestKeyThatIsDeletedBesideAnInvalidKeyKeepsItsFileBeyondItsTTL` and `delivery.TestRestoredRecordInheritsItsDeadline`. `files.TestLateDeletionBesideAnInvalidKeySplitsNoTransaction` is expected to fail.
