@@ -48,7 +48,7 @@ func (s *scenario) startPrometheus() prometheusServer {
 		"--tls-ca", files.CAFile, "--tls-cert", files.CertificateFile, "--tls-key", files.KeyFile)
 	rulesPath, err := filepath.Abs(alertRulesPath)
 	require.NoError(s.t, err)
-	settingsPath := writeFile(s.t, fmt.Sprintf(`
+	return startPrometheusProgram(s.t, fmt.Sprintf(`
 global: {scrape_interval: 1s, evaluation_interval: 1s}
 rule_files: [%q]
 scrape_configs:
@@ -59,8 +59,11 @@ scrape_configs:
   - job_name: tidemark-backup
     static_configs: [{targets: [%s]}]
 `, rulesPath, files.CAFile, files.CertificateFile, files.KeyFile, strings.Join(targets, ", "), backupAddress))
-	address := testnode.ReserveAddress(s.t)
-	testnode.StartProgram(s.t, "prometheus", "--config.file="+settingsPath, "--web.listen-address="+address)
+}
+
+func startPrometheusProgram(t *testing.T, settings string) prometheusServer {
+	address := testnode.ReserveAddress(t)
+	testnode.StartProgram(t, "prometheus", "--config.file="+writeFile(t, settings), "--web.listen-address="+address)
 	return prometheusServer(address)
 }
 

@@ -24,27 +24,35 @@ groups:
         annotations:
           summary: "{{ $value }} voters are down or not admitted. Reboot no other voter's machine."
           runbook: Failed disk, Lost region
+      - alert: TidemarkVoterLacksResumeFile
+        expr: tidemark_voter_lacks_resume_file == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Every restart of {{ $labels.instance }} counts as a reboot. `tidemark status` gives the reason."
+          runbook: Restart a voter
       - alert: TidemarkNodeStale
         expr: tidemark_live == 0 and on () tidemark_voter_is_writer == 1
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} is not receiving changes. `tidemark status` gives the reason."
+      # The next four rules ignore stale voters, whose rosters are out of date.
       - alert: TidemarkFleetMemberSilent
-        expr: min by (member_region) (tidemark_fleet_region_blocking_members) > 0 and on () tidemark_voter_is_writer == 1
+        expr: min by (member_region) (tidemark_fleet_region_blocking_members and ignoring (member_region) tidemark_live == 1) > 0 and on () tidemark_voter_is_writer == 1
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} nodes in {{ $labels.member_region }} may be serving old policy, and make every confirmation fail."
           runbook: Silent node
       - alert: TidemarkFleetRegionExpired
-        expr: min by (member_region) (delta(tidemark_fleet_region_expired_members[2m]) - tidemark_fleet_region_members) > 0
+        expr: min by (member_region) (delta(tidemark_fleet_region_expired_members[2m]) - tidemark_fleet_region_members and ignoring (member_region) tidemark_live == 1) > 0
         labels: {severity: page}
         annotations:
           summary: "Most nodes in {{ $labels.member_region }} have expired within 2 minutes. If they are cut off, they serve old policy, marked stale."
           runbook: Silent node
       - alert: TidemarkAgentsInDoubt
-        expr: min by (state) (tidemark_fleet_agents{state=~"rejecting|silent|expired"}) > 0
+        expr: min by (state) (tidemark_fleet_agents{state=~"rejecting|silent|expired"} and ignoring (state) tidemark_live == 1) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:
@@ -52,7 +60,7 @@ groups:
           runbook: Silent node
       - alert: TidemarkAgentStalled
         # Under load some agent always lags, so only an index that does not advance counts.
-        expr: count(tidemark_fleet_agent_pending_index > 0 and changes(tidemark_fleet_agent_pending_index[2m]) == 0) > 0
+        expr: count(tidemark_fleet_agent_pending_index > 0 and changes(tidemark_fleet_agent_pending_index[2m]) == 0 and tidemark_live == 1) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:

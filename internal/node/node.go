@@ -197,6 +197,9 @@ func (n *Node) describeNode() service.NodeInfo {
 	description.Warnings = slices.Concat(n.listSecurityWarnings(n.securityStatus.Load()), n.listFallbackWarnings(), n.listRosterWarnings(), n.listArchiveWarnings())
 	if n.voter != nil {
 		description.Warnings = append(description.Warnings, n.voter.ListConfigurationWarnings()...)
+		if err := n.voter.CheckResumeFile(); err != nil {
+			description.Warnings = append(description.Warnings, err.Error())
+		}
 	}
 	report := n.monitor.Diagnoser.GetReport()
 	description.Bottlenecks, description.StageDurations = report.GetBottlenecks(), report.StageDurations

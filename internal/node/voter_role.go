@@ -52,6 +52,8 @@ type VoterRole interface {
 	ListMissingVoters() []string
 	ListUnreadyVoters() []string
 	ListConfigurationWarnings() []string
+	// CheckResumeFile returns an error if the voter could not open a resume file in Environment.ResumeDirectory.
+	CheckResumeFile() error
 	HasUnsavedSlot(name string) bool
 	MayBeJoining(name string) bool
 	IsKnownUnrevoked(caller identity.Client) bool

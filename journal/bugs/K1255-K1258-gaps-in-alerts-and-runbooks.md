@@ -5,7 +5,7 @@
 | Bug | How it showed | Cause | Fix |
 |---|---|---|---|
 | K1255 | A paused or dead OPA failed every confirmation of its keys, and no alert fired | Its agent is `lagging`, which no rule covered | `TidemarkAgentStalled` fires while the new `tidemark_fleet_agent_pending_index` does not advance |
-| K1256 | After "Lost majority" with an erased voter, every confirmation failed | The runbook omitted `fleet remove` for that voter's earlier entry | It has that step |
+| K1256 | After "Lost majority" with an erased voter, every confirmation failed | The runbook omitted `fleet remove` for that voter's earlier entry | It has that step. So do "Diverged node", and the remedy in the guarantees that erases a disk |
 | K1258 | Until `permissions approve`, a restored cluster with a writer paged `TidemarkNoWriter`, whose runbook is "Lost majority" | The voters deny Prometheus, and the rule took absent metrics for an absent writer | `TidemarkNoVoterScraped` pages instead, and names both causes |
 
 **Rejected, on paper.** Adding `lagging` to `TidemarkAgentsInDoubt`. Under constant writes some agent lags at every scrape.

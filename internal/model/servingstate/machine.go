@@ -160,9 +160,9 @@ func (s *State) applyRefusal(revocation error) {
 	case s.lifecycle.stopError != nil:
 		s.Refusal = s.lifecycle.stopError
 	case revocation != nil:
-		s.Refusal = fmt.Errorf("%w: %w", ErrUnavailable, revocation)
+		s.Refusal, s.IsExcluded = fmt.Errorf("%w: %w", ErrUnavailable, revocation), true
 	case s.lifecycle.replacementReason != "":
-		s.Refusal = fmt.Errorf("%w: %s", ErrUnavailable, s.lifecycle.replacementReason)
+		s.Refusal, s.IsExcluded = fmt.Errorf("%w: %s", ErrUnavailable, s.lifecycle.replacementReason), true
 	case !s.lifecycle.hasPassedBarrier:
 		s.Refusal = ErrStarting
 	case s.ExceedsStalenessBound:

@@ -38,6 +38,8 @@ type State struct {
 	// Refusal is nil if the node serves. Otherwise it wraps ErrUnavailable, and says that the
 	// node is stopping, revoked, replaced, starting, past its staleness bound, or not in the roster.
 	Refusal error
+	// IsExcluded is true if Refusal says that the node is revoked or replaced.
+	IsExcluded bool
 	// IsAwaitingRegistration is true while a live node replaces a roster entry that it has lost. New reads wait for that.
 	IsAwaitingRegistration bool
 

@@ -4,6 +4,7 @@ package voternode
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"google.golang.org/grpc"
 
@@ -27,11 +28,14 @@ func OpenVoter(settings *config.Voter, environment node.Environment) (*node.Node
 type role struct {
 	*voter.Voter
 	admin *admin.Server
+	// resumeFileError is why the voter has no resume file, or nil.
+	resumeFileError error
 }
 
 func openRole(parts node.VoterParts) (node.VoterRole, error) {
 	limits := consensus.DefaultLimits
 	limits.RetainedSize = int64(admission.ScaleLimit(int(limits.RetainedSize)))
+	resumeFile, resumeFileError := openResumeFile(parts)
 	opened, err := voter.New(voter.Options{
 		Config:      parts.Settings,
 		FS:          parts.Environment.FS,
@@ -47,7 +51,7 @@ func openRole(parts node.VoterParts) (node.VoterRole, error) {
 		Spans:       tracing.NewSpanRecorder(parts.Environment.TracerProvider),
 		Monitor:     parts.Monitor,
 		Limits:      limits,
-		ResumeFile:  openResumeFile(parts),
+		ResumeFile:  resumeFile,
 
 		GetArchiveBacklog: parts.ArchiveBacklog.GetBacklog,
 	})
@@ -56,14 +60,14 @@ func openRole(parts node.VoterParts) (node.VoterRole, error) {
 	}
 	return role{opened, &admin.Server{
 		Store: parts.Store.Reader, Forwarder: parts.Forwarder, Voter: opened, Permissions: parts.Permissions, Network: parts.Network, Logger: parts.Logger,
-	}}, nil
+	}, resumeFileError}, nil
 }
 
-// openResumeFile returns nil if there can be none, which costs only availability.
-func openResumeFile(parts node.VoterParts) *voter.ResumeFile {
+// openResumeFile returns no file if there can be none. That costs only availability, so its error is not fatal.
+func openResumeFile(parts node.VoterParts) (*voter.ResumeFile, error) {
 	directory := parts.Environment.ResumeDirectory
 	if directory == "" {
-		return nil
+		return nil, nil
 	}
 	if err := voter.MoveResumeFile(directory, parts.Settings.Name, parts.ConfiguredPath); err != nil {
 		parts.Logger.Warn("cannot take over the resume file of an earlier release", "error", err)
@@ -71,11 +75,13 @@ func openResumeFile(parts node.VoterParts) *voter.ResumeFile {
 	file, err := voter.OpenResumeFile(voter.GetResumePath(directory, parts.Settings.Name, parts.Settings.DataDirectory))
 	if err != nil {
 		parts.Logger.Warn("every restart of this voter will need an admission by the others", "error", err)
-		return nil
+		return nil, fmt.Errorf("every restart of this voter counts as a reboot, because it has no resume file: %w", err)
 	}
 	parts.AddCloser(file)
-	return file
+	return file, nil
 }
+
+func (r role) CheckResumeFile() error { return r.resumeFileError }
 
 func (r role) RegisterAdmin(server grpc.ServiceRegistrar) { r.admin.Register(server) }
 

@@ -233,3 +233,13 @@ func TestReadWithoutReservedMemoryWaitsForNoTurn(t *testing.T) {
 	reports := node.Admission.GetReports()
 	require.Empty(t, reports[slices.IndexFunc(reports, func(pool admission.Report) bool { return pool.Name == "steps of bulk work" })].Clients)
 }
+
+// K1342
+func TestReplacedNodeStaysComplete(t *testing.T) {
+	node := testnode.Start(t, testnode.Options{})
+	node.Put(t, "key", "value")
+	node.Service.SetReplaced("its cluster was restored")
+	status := node.Service.GetStatus()
+	require.False(t, status.IsServing)
+	require.True(t, status.IsComplete)
+}

@@ -114,7 +114,7 @@ func (s *Service) GetStatus() Status {
 		NodeInfo:         node,
 		Header:           header,
 		IsServing:        isServing,
-		IsComplete:       (isServing || serving.ExceedsStalenessBound) && head.IsComplete(),
+		IsComplete:       (isServing || serving.ExceedsStalenessBound || serving.IsExcluded && head.Index > 0) && head.IsComplete(),
 		Membership:       head.Membership,
 		Index:            head.Index,
 		TrimCursor:       getTrimCursor(head),

@@ -56,7 +56,7 @@ func (m *StateMachine) CheckReplacement(oldName string) error {
 }
 
 // checkRetirement returns ErrHistoryNotCopied unless the voters that isLeaving selects have no history that the others lack.
-// While one of them runs, every remaining voter that runs must have finished its copy. In any case half of the remaining voters must have.
+// While one of them runs, every remaining voter with a working archive must have finished its copy. In any case half of the remaining voters must have.
 // Each one's archive must also be covered by those of the remaining voters. With abandonedNames, only that is required, and only of the others.
 func (s *peerSet) checkRetirement(isLeaving func(batch.Voter) bool, abandonedNames []string) error {
 	voters := s.getVoters()
@@ -66,8 +66,9 @@ func (s *peerSet) checkRetirement(isLeaving func(batch.Voter) bool, abandonedNam
 	isRunning := func(voter batch.Voter) bool { return s.isPresent(s.findPeer(voter.Name)) }
 	removesArchive := slices.ContainsFunc(voters, func(voter batch.Voter) bool { return isLeaving(voter) && isRunning(voter) })
 	remaining := slices.DeleteFunc(slices.Clone(voters), isLeaving)
-	incompleteNames := listNames(remaining, func(voter batch.Voter) bool { return isRunning(voter) && s.findPeer(voter.Name).report.CopiesHistory })
-	completeCount := len(listNames(remaining, isRunning)) - len(incompleteNames)
+	isArchiving := func(voter batch.Voter) bool { return s.hasWorkingArchive(s.findPeer(voter.Name)) }
+	incompleteNames := listNames(remaining, func(voter batch.Voter) bool { return isArchiving(voter) && s.findPeer(voter.Name).report.CopiesHistory })
+	completeCount := len(listNames(remaining, isArchiving)) - len(incompleteNames)
 	if len(abandonedNames) == 0 && len(incompleteNames) > 0 && (removesArchive || 2*completeCount < len(remaining)) {
 		return fmt.Errorf("%w: it is incomplete on %s, and tidemark status there gives the reason; wait, or pass --abandon-history to lose what is not copied",
 			ErrHistoryNotCopied, strings.Join(incompleteNames, ", "))
@@ -86,6 +87,9 @@ func (s *peerSet) checkRetirement(isLeaving func(batch.Voter) bool, abandonedNam
 	return nil // The caller requires a quorum of the remaining voters to run.
 }
 
+// hasWorkingArchive reports whether p runs and its storage has not failed. Any other voter neither copies nor covers history.
+func (s *peerSet) hasWorkingArchive(p *peer) bool { return s.isPresent(p) && !p.report.Failed }
+
 // hasUniqueHistory reports whether holder may have a change, within its limits, that no other running voter has.
 // The voters that isLeaving selects cover nothing.
 func (s *peerSet) hasUniqueHistory(holder batch.Voter, isLeaving func(batch.Voter) bool) bool {
@@ -98,7 +102,7 @@ func (s *peerSet) hasUniqueHistory(holder batch.Voter, isLeaving func(batch.Vote
 	for _, voter := range s.getVoters() {
 		p := s.findPeer(voter.Name)
 		held := cmp.Or(p.report.HistoryCoverage, p.listedCoverage)
-		if !s.isPresent(p) || p.report.Failed || held == nil {
+		if !s.hasWorkingArchive(p) || held == nil {
 			continue
 		}
 		witnesses = append(witnesses, held)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
@@ -190,4 +191,34 @@ func TestRunningVoterThatIsNotAdmittedIsUnready(t *testing.T) {
 		{Voter: batch.Voter{Name: "D", Transition: batch.TransitionLearner}, State: StateMissing},
 	}}
 	require.Equal(t, []string{"B", "C"}, status.ListUnreadyVoters())
+}
+
+// K1259: the copy of a voter whose storage has failed never ends.
+func TestFailedVoterIsNotCopyingTheHistory(t *testing.T) {
+	c := newCluster(t, 5)
+	writer := c.getMachine("A")
+	c.setArchiveStates("ABCD", newArchiveState(1, 500))
+	c.setArchiveStates("E", ArchiveState{CopiesHistory: true, LacksHistorySpace: true})
+	require.ErrorContains(t, writer.CheckReplacement("D"), "it is incomplete on E")
+
+	c.setFailed("E", true)
+	c.advanceTime(time.Second)
+	assert.NoError(t, writer.CheckReplacement("D"))
+	failed := writer.GetStatus().Voters[4]
+	require.Equal(t, StateFailed, failed.State)
+	assert.Zero(t, failed.ArchiveState)
+	require.Equal(t, []string{"E"}, writer.GetStatus().ListUnreadyVoters())
+
+	c.setArchiveStates("ABC", newArchiveState(20, 400))
+	c.setArchiveStates("E", newArchiveState(1, 500))
+	require.ErrorContains(t, writer.CheckReplacement("D"), "none reaches as far back as D", "a failed voter covers nothing")
+}
+
+func TestFailedVoterIsNoCompleteCopyOfTheHistory(t *testing.T) {
+	c := newCluster(t, 6)
+	c.crashVoter("F")
+	c.setFailed("E", true)
+	c.setArchiveStates("CD", ArchiveState{CopiesHistory: true})
+	c.advanceTime(5 * time.Second)
+	require.ErrorContains(t, c.getMachine("A").CheckReplacement("F"), "it is incomplete on C, D")
 }

@@ -29,7 +29,7 @@ const (
 type VoterStatus struct {
 	batch.Voter
 	State VoterState
-	// ArchiveState is zero for a voter that is missing.
+	// ArchiveState is zero for a voter that is missing, or whose storage has failed.
 	ArchiveState
 	// RecordedAddress is the membership's. Address is the last reported or configured one, which may be that of an earlier voter with this name.
 	RecordedAddress string
@@ -76,7 +76,7 @@ func (m *StateMachine) GetStatus() Status {
 		p := m.peers.findPeer(voter.Name)
 		voter.Address = p.address
 		slot := VoterStatus{Voter: voter, State: m.peers.getVoterState(voter), RecordedAddress: recordedAddress}
-		if m.peers.isPresent(p) {
+		if m.peers.hasWorkingArchive(p) {
 			slot.ArchiveState = p.report.ArchiveState
 		}
 		status.Voters = append(status.Voters, slot)

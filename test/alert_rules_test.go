@@ -1,0 +1,73 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"regexp"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/testing/testnode"
+)
+
+// readAlertQuery returns the expression of the alert rule with alertName.
+func readAlertQuery(t *testing.T, alertName string) string {
+	content, err := os.ReadFile(alertRulesPath)
+	require.NoError(t, err)
+	match := regexp.MustCompile(`alert: ` + alertName + `\n(?: *#.*\n)* *expr: (.*)`).FindSubmatch(content)
+	require.NotNil(t, match, alertName)
+	return string(match[1])
+}
+
+// startMetricsServer returns the address of a scrape target, which calls formatMetrics with the number of each scrape.
+func startMetricsServer(t *testing.T, formatMetrics func(scrapeCount int64) string) string {
+	var scrapeCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "text/plain; version=0.0.4")
+		_, _ = io.WriteString(w, formatMetrics(scrapeCount.Add(1)))
+	}))
+	t.Cleanup(server.Close)
+	return server.Listener.Addr().String()
+}
+
+// K1341: the roster of a stale voter no longer changes.
+func TestFleetAlertsIgnoreAStaleVoter(t *testing.T) {
+	t.Parallel()
+	testnode.FindProgram(t, "prometheus")
+	const metricsFormat = `tidemark_live %[1]d
+tidemark_voter_is_writer %[1]d
+tidemark_fleet_region_members{member_region="east"} %[2]d
+tidemark_fleet_region_blocking_members{member_region="east"} %[3]d
+tidemark_fleet_region_expired_members{member_region="east"} %[3]d
+tidemark_fleet_agents{state="silent"} %[1]d
+tidemark_fleet_agent_pending_index %[4]d
+`
+	liveAddress := startMetricsServer(t, func(scrapeCount int64) string { return fmt.Sprintf(metricsFormat, 1, 0, scrapeCount, 0) })
+	staleAddress := startMetricsServer(t, func(int64) string { return fmt.Sprintf(metricsFormat, 0, 2, 0, 7) })
+	prometheus := startPrometheusProgram(t, fmt.Sprintf(`
+global: {scrape_interval: 1s}
+scrape_configs: [{job_name: tidemark, static_configs: [{targets: [%q, %q]}]}]
+`, liveAddress, staleAddress))
+	waitForSuccess(t, func() error {
+		if series, err := prometheus.listSeries("count_over_time(tidemark_live[2m]) > 1"); len(series) < 2 {
+			return errors.Join(err, fmt.Errorf("%d of 2 targets were scraped twice", len(series)))
+		}
+		return nil
+	})
+
+	for alertName, expectedCount := range map[string]int{
+		"TidemarkFleetMemberSilent": 1, "TidemarkFleetRegionExpired": 1, "TidemarkAgentsInDoubt": 1, "TidemarkAgentStalled": 0,
+	} {
+		t.Run(alertName, func(t *testing.T) {
+			series, err := prometheus.listSeries(readAlertQuery(t, alertName))
+			require.NoError(t, err)
+			require.Len(t, series, expectedCount)
+		})
+	}
+}
