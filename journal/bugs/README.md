@@ -654,3 +654,5 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1255, K1256 and K1258](K1255-K1258-gaps-in-alerts-and-runbooks.md): no alert for a stalled OPA, a misleading page after a restore, and a missing step in a runbook
 - [K1280](K1280-reserve-refuses-writes-early.md): voters refuse batches with 800 MiB free
 - [K1310 to K1314](K1310-K1314-gaps-in-the-agent-fixes.md): an OPA that starts during an outage confirms for an earlier one, and three more gaps in the agent's fixes
+- [K1259](K1259-failed-voter-copies-history.md): a voter whose storage has failed counts as one that copies or holds history
+- [K1340 to K1342](K1340-K1342-missing-and-wrong-alerts.md): no alert for a missing resume file, a stale voter that suppresses alerts, and a revoked node that appears incomplete
