@@ -123,6 +123,11 @@ The command is refused while the other voters are still copying the history.`,
 			if unresolvedVersion != nil && version.GetReplacementCount() > unresolvedVersion.ReplacementCount+1 {
 				return fmt.Errorf("%w: another administrator has replaced a voter since", admin.ErrUnknownOutcome)
 			}
+			if !*abandonsHistory {
+				if err := admin.RequireHistoryCheck(ctx, voters, version, func(name string) bool { return name == oldName }); err != nil {
+					return err
+				}
+			}
 			var server peer.Peer
 			request := &peerpb.ReplaceVoterRequest{OldName: oldName, Replacement: replacement, ExpectedVersion: version, AbandonsHistory: *abandonsHistory}
 			if _, err := voters.ReplaceVoter(ctx, request, grpc.Peer(&server)); err != nil {

@@ -106,8 +106,17 @@ func addAbandonHistoryFlag(command *cobra.Command) *bool {
 
 // startVoterChange keeps the change count of the first attempt with an unknown outcome, so that no repeat undoes a later change.
 func startVoterChange(ctx context.Context, flags *clientFlags, request *peerpb.ChangeVotersRequest) (accepted *peerpb.ChangeVotersResponse, err error) {
+	isRemoved := func(name string) bool {
+		return name == request.RemovedName ||
+			request.RemovesOthers && !slices.ContainsFunc(request.Slots, func(slot *peerpb.VoterSlot) bool { return slot.Name == name })
+	}
 	hasUnknownOutcome := false
 	err = changeMembership(ctx, flags, func(ctx context.Context, voters peerpb.AdminClient, version *peerpb.MembershipVersion) (err error) {
+		if (request.RemovedName != "" || request.RemovesOthers) && !request.AbandonsHistory {
+			if err := admin.RequireHistoryCheck(ctx, voters, version, isRemoved); err != nil {
+				return err
+			}
+		}
 		if hasUnknownOutcome {
 			version.ChangeCount = request.ExpectedVersion.ChangeCount
 		}

@@ -75,7 +75,7 @@ func (v *Voter) HandOver(name string, expected *peerpb.MembershipVersion) (succe
 func (v *Voter) GetMembershipVersion() (version *peerpb.MembershipVersion) {
 	v.lock.Run(func() {
 		version = v.core.getMembershipVersion()
-		version.CommandCount = v.commandCount
+		version.CommandCount, version.ChecksHistory = v.commandCount, true
 	})
 	return version
 }

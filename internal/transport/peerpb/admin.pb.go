@@ -472,7 +472,9 @@ type MembershipVersion struct {
 	// Only ChangeVoters compares it. With another value, a request that would change anything is refused.
 	ChangeCount uint64 `protobuf:"varint,3,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
 	// Counts the requests of HandOver and ChangeVoters that this process has taken, also those without an effect. Only those two compare it.
-	CommandCount  uint64 `protobuf:"varint,4,opt,name=command_count,json=commandCount,proto3" json:"command_count,omitempty"`
+	CommandCount uint64 `protobuf:"varint,4,opt,name=command_count,json=commandCount,proto3" json:"command_count,omitempty"`
+	// True if this voter, as the writer, removes no voter with history that the others lack. No request compares it.
+	ChecksHistory bool `protobuf:"varint,5,opt,name=checks_history,json=checksHistory,proto3" json:"checks_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -533,6 +535,13 @@ func (x *MembershipVersion) GetCommandCount() uint64 {
 		return x.CommandCount
 	}
 	return 0
+}
+
+func (x *MembershipVersion) GetChecksHistory() bool {
+	if x != nil {
+		return x.ChecksHistory
+	}
+	return false
 }
 
 type ReplaceVoterRequest struct {
@@ -1258,12 +1267,13 @@ const file_internal_transport_peerpb_admin_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\tR\x06writer\x12#\n" +
 	"\rabsent_voters\x18\x03 \x03(\tR\fabsentVoters\"\x1d\n" +
-	"\x1bGetMembershipVersionRequest\"\x9e\x01\n" +
+	"\x1bGetMembershipVersionRequest\"\xc5\x01\n" +
 	"\x11MembershipVersion\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x11replacement_count\x18\x02 \x01(\x04R\x10replacementCount\x12!\n" +
 	"\fchange_count\x18\x03 \x01(\x04R\vchangeCount\x12#\n" +
-	"\rcommand_count\x18\x04 \x01(\x04R\fcommandCount\"\xea\x01\n" +
+	"\rcommand_count\x18\x04 \x01(\x04R\fcommandCount\x12%\n" +
+	"\x0echecks_history\x18\x05 \x01(\bR\rchecksHistory\"\xea\x01\n" +
 	"\x13ReplaceVoterRequest\x12\x19\n" +
 	"\bold_name\x18\x01 \x01(\tR\aoldName\x12=\n" +
 	"\vreplacement\x18\x02 \x01(\v2\x1b.tidemark.peer.v1.VoterSlotR\vreplacement\x12N\n" +

@@ -453,6 +453,16 @@ func (m *MembershipVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChecksHistory {
+		i--
+		if m.ChecksHistory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.CommandCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommandCount))
 		i--
@@ -1294,6 +1304,9 @@ func (m *MembershipVersion) SizeVT() (n int) {
 	}
 	if m.CommandCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommandCount))
+	}
+	if m.ChecksHistory {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2611,6 +2624,26 @@ func (m *MembershipVersion) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChecksHistory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChecksHistory = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -88,11 +88,7 @@ func fetchCommandHeader(ctx context.Context, node peerpb.AdminClient) (*peerpb.C
 		return header, err
 	}
 	response, err := node.ListVoters(ctx, &peerpb.ListVotersRequest{})
-	addresses := findRedirect(err).GetAddresses()
-	for _, slot := range response.GetVoters() {
-		addresses = append(addresses, slot.Address)
-	}
-	return nil, newRedirectError(errPreviousRelease, addresses)
+	return nil, newRedirectError(errPreviousRelease, append(findRedirect(err).GetAddresses(), listAddresses(response)...))
 }
 
 func (c trackedConnection) sendAttempt(ctx context.Context, method string, request, response any, options []grpc.CallOption) error {
