@@ -45,16 +45,22 @@ func (r *journalReader) ReadSubscribedBatches(afterIndex uint64, maxBytes int) (
 // RetainBacklog is the pin of ReadSubscribedBatches for a subscriber at afterIndex that reads GetPackedDeltas.
 // It needs none if the delta log has and will keep its whole backlog, which would cost ten times as much to retain whole.
 func (r *journalReader) RetainBacklog(afterIndex uint64) {
-	if head := r.GetHead(); afterIndex < head.Index && !r.deltaLog.HasRange(afterIndex+1, head.Index, r.getMaxReplaySize(head)) {
+	if head := r.GetHead(); afterIndex < head.Index && !r.hasReplayableDeltas(afterIndex, head) {
 		position, _ := r.GetPosition(afterIndex) // The cursor is 0 if afterIndex is trimmed.
 		r.subscriberPin.addCursor(position.Cursor, r.options.Clock.GetElapsed(), subscriberPinInterval)
 	}
 }
 
+// hasReplayableDeltas reports whether the delta log has the batches from afterIndex to head, in fewer bytes than a snapshot costs.
+func (r *journalReader) hasReplayableDeltas(afterIndex uint64, head *Head) bool {
+	return afterIndex < head.Index && r.deltaLog.HasRange(afterIndex+1, head.Index, r.getMaxReplaySize(head))
+}
+
 // RetainJoinerBacklog pins the batches after afterIndex for a subscriber that lacks values. It needs them whole, and lags by up
 // to the time of a full copy (K1026). So this pin also exceeds the limit on bytes, by up to half of the spare disk space.
+// Any other backlog than one of replayable deltas has only the pin of RetainBacklog, because a snapshot is cheaper (K1266).
 func (r *journalReader) RetainJoinerBacklog(afterIndex uint64) {
-	if position, err := r.GetPosition(afterIndex); err == nil && afterIndex < r.GetHead().Index {
+	if position, err := r.GetPosition(afterIndex); err == nil && r.hasReplayableDeltas(afterIndex, r.GetHead()) {
 		r.joinerPin.addCursor(position.Cursor, r.options.Clock.GetElapsed(), subscriberPinInterval)
 	}
 }

@@ -147,20 +147,27 @@ func TestJoinerThatIsCompleteStillReceivesEditsOfSkippedVersionsWhole(t *testing
 	})
 }
 
-// K1026. The joiner reads one group while ten times the retention is written.
+// K1026. The joiner reads one group while ten times the retention is written. New values cost more than a snapshot (K1266).
 func TestSourceRetainsAJoinersBacklogWhileItsDiskHasSpace(t *testing.T) {
 	const retainedSize = 256 << 10
-	for spareSize, isRetained := range map[int64]bool{1 << 30: true, retainedSize: false} {
+	for _, test := range []struct {
+		spareSize            int64
+		hasEdits, isRetained bool
+	}{{1 << 30, true, true}, {retainedSize, true, false}, {1 << 30, false, false}} {
 		manualClock, journal := new(clock.Manual), batchtest.NewJournal()
 		source, err := store.Open(store.Options{
 			FS: faultfs.NewMemory(0), Directory: "store", Clock: manualClock, Retention: store.Retention{MaxBytes: retainedSize},
-			GetSpareDiskSize: func() int64 { return spareSize },
+			GetSpareDiskSize: func() int64 { return test.spareSize },
 		})
 		require.NoError(t, err)
 		require.NoError(t, source.Apply(journal.BuildBatch(newDocument(documentKey))))
 		joiner := openJoinerStore(t, source)
 		for range 10 * retainedSize / documentSize {
-			require.NoError(t, source.Apply(journal.BuildBatch(newEdit(journal.Records[documentKey]))))
+			write := newDocument(documentKey)
+			if test.hasEdits {
+				write = newEdit(journal.Records[documentKey])
+			}
+			require.NoError(t, source.Apply(journal.BuildBatch(write)))
 		}
 		missing := &peerpb.MissingValues{Cursor: joiner.GetHead().Cursor, Ranges: []*peerpb.VersionRange{{Last: math.MaxUint64}}}
 		manualClock.Advance(10 * time.Second)
@@ -168,7 +175,7 @@ func TestSourceRetainsAJoinersBacklogWhileItsDiskHasSpace(t *testing.T) {
 		require.NoError(t, err)
 		_, err = source.Maintain()
 		require.NoError(t, err)
-		require.Equal(t, isRetained, source.GetHead().TrimIndex <= joiner.GetHead().Index, "with %d spare bytes", spareSize)
+		require.Equal(t, test.isRetained, source.GetHead().TrimIndex <= joiner.GetHead().Index, "%+v", test)
 
 		manualClock.Advance(time.Minute)
 		_, err = source.Maintain()
