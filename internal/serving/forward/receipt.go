@@ -14,6 +14,8 @@ const (
 	// The requests with receipts stay within minReceiptWindowSize plus the bytes that the feed has carried in about
 	// the last receiptWindowDuration. That bounds what its own writes add to its lag (K1033).
 	minReceiptWindowSize, receiptWindowDuration = 1 << 20, 3 * time.Second
+	// encodingLossDecay makes an encodingLoss follow about the last 32 writes.
+	encodingLossDecay = 1 - 1.0/32
 )
 
 // measureFeedSize counts an edit as its delta, and any other value in its stored form (K1080).
@@ -28,6 +30,32 @@ func measureFeedSize(saved batch.Batch) int {
 func (s *Session) recordAppliedSize(saved batch.Batch, now time.Duration) {
 	s.receiptWindow.AdvanceTime(now)
 	s.receiptWindow.RecordCompleted(s.MeasureFeedSize(saved))
+}
+
+// encodingLoss measures how much of what its encodings save a session's own writes lose in the feed. The writer drops
+// them with disable_compression, and a feed has no deltas during a backoff (K1265). Both sums decay with each write.
+type encodingLoss struct{ savedSize, lostSize float64 }
+
+// recordResult measures pending, whose result is entry of saved. A batch with deltas is assumed to have those of pending.
+func (l *encodingLoss) recordResult(pending *pendingRequest, entry *batch.Entry, saved batch.Batch) {
+	encodedSize := int(pending.encodedSize.Load())
+	if encodedSize >= pending.size || !entry.HasMutations() {
+		return
+	}
+	storedSize := 0
+	if !saved.HasDeltas() {
+		for mutation := range entry.GetMutations() {
+			storedSize += len(mutation.Value.Data)
+		}
+	}
+	l.savedSize = encodingLossDecay*l.savedSize + float64(pending.size-encodedSize)
+	l.lostSize = encodingLossDecay*l.lostSize + float64(min(max(storedSize, encodedSize), pending.size)-encodedSize)
+}
+
+// estimateFeedSize returns the bytes that pending will take in the feed.
+func (l *encodingLoss) estimateFeedSize(pending *pendingRequest) int {
+	encodedSize := int(pending.encodedSize.Load())
+	return encodedSize + int(float64(max(pending.size-encodedSize, 0))*l.lostSize/max(l.savedSize, 1))
 }
 
 // ObserveReceipt takes the requests of receipt out of their windows, whose latency then excludes this node's own lag (K869).
@@ -55,7 +83,7 @@ func (s *Session) applyReceipt(pending *pendingRequest, now time.Duration) {
 	window.recordResult(pending, &s.path, now)
 	window.setInFlight(pending, false)
 	s.addPendingSize(pending, -pending.size)
-	pending.hasReceipt, pending.receiptSize = true, int(pending.encodedSize.Load())
+	pending.hasReceipt, pending.receiptSize = true, s.encodingLoss.estimateFeedSize(pending)
 	s.receiptSize += pending.receiptSize
 }
 

@@ -141,3 +141,29 @@ func TestReceiptWindowCountsEditsAtTheirSizeOnTheLink(t *testing.T) {
 	session.CancelAll(ErrUnavailable)
 	require.Zero(t, session.receiptSize)
 }
+
+// K1265. After the result of one edit, the session sends 5 MB of whole values as deltas.
+func TestReceiptWindowCountsEditsWholeIfTheFeedHasThemWhole(t *testing.T) {
+	for _, dropsEncodings := range []bool{false, true} {
+		cluster, document := newTestCluster(t), make([]byte, 50_000)
+		_, _ = rand.Read(document) // It never fails.
+		cluster.editDocument(2, document)
+		session, message := cluster.startSession(1, cluster.newEditRequest(document))
+		request, err := sequencer.DecodeRequest(message, cluster.store.ReadBase)
+		require.NoError(t, err)
+		if dropsEncodings {
+			request.DropEncodings()
+		}
+		require.NoError(t, cluster.writer.Add(request, cluster.saveBatch))
+		sealed := cluster.writer.Seal(nil)
+		cluster.saveBatch(sealed)
+		session.ObserveBatch(sealed, 0)
+		for range 100 {
+			session.Submit(cluster.newEditRequest(document), nil, 0)
+			if message := session.TakeMessage(0); message != nil {
+				session.ObserveReceipt(newReceipt(message), 1)
+			}
+		}
+		require.Equal(t, dropsEncodings, session.isReceiptWindowFull)
+	}
+}

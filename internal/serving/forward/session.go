@@ -72,6 +72,7 @@ type Session struct {
 	overload  overloadDetector
 	// receiptSize counts the requests with hasReceipt, and receiptWindow bounds it.
 	receiptSize         int
+	encodingLoss        encodingLoss
 	receiptWindow       admission.Window
 	isReceiptWindowFull bool
 
@@ -98,7 +99,7 @@ type pendingRequest struct {
 	// hasReceipt is true once the writer has reported that the request has left the path. It then counts toward no window, and is not resent in that epoch.
 	hasReceipt bool
 	// encodedSize is the size of the write with its encoded values, which encodeDeferredWrites sets without the lock.
-	// receiptSize is what it was when the receipt arrived.
+	// receiptSize is the estimate of its size in the feed when the receipt arrived.
 	encodedSize atomic.Int64
 	receiptSize int
 	// hasHeldReceipt is as in applyReceipt, and lacksValues is true after releaseValues.
@@ -331,6 +332,7 @@ func (s *Session) ObserveBatch(saved batch.Batch, now time.Duration) {
 			if !pending.hasReceipt {
 				s.windows[pending.class].recordResult(pending, &s.path, now)
 			}
+			s.encodingLoss.recordResult(pending, &entry, saved)
 			s.completeRequest(pending, result)
 		}
 	}
