@@ -149,6 +149,8 @@ func (p *process) checkConfirmedIndex() {
 	servesPrefix := len(serving.ExceededPrefixes) == 0
 	switch {
 	case head.Index >= s.fleet.confirmedIndex:
+	case head.Index < s.fleet.strictIndexes[p.machine] && s.fleet.confirmedIndex <= p.revertIndex: // K472
+		s.countPath(pathRevertedRead)
 	case head.Index < s.fleet.strictIndexes[p.machine]:
 		s.reportViolation("I13: %s answers reads at batch %d after the fleet confirmed batch %d", p.name, head.Index, s.fleet.strictIndexes[p.machine])
 	case serving.IsLive():

@@ -80,6 +80,7 @@ const (
 	pathRevertDetected
 	pathEpochForked
 	pathForkUndecided
+	pathRevertedRead
 
 	// PathCount is the number of paths.
 	PathCount
@@ -145,6 +146,7 @@ var pathNames = [PathCount]string{
 	pathRevertDetected:            "voter halted because it was reverted",
 	pathEpochForked:               "voter learned that an epoch has forked",
 	pathForkUndecided:             "report while a fork blocks the election",
+	pathRevertedRead:              "reverted voter answers from before a confirmation",
 	pathResumed:                   "incarnation resumed",
 	pathResumptionRefused:         "resume record rejected",
 	pathWitnessVote:               "report with a witness's vote",

@@ -145,6 +145,9 @@ func (s *simulation) revertMachine(m *machine, snapshot *machineSnapshot) {
 	snapshot.memory.store, err = store.Open(s.getStoreOptions(m, p))
 	s.requireNoError(err, "open the reverted store of "+m.name)
 	snapshot.memory.restoreMemory()
+	if p.fleet != nil {
+		p.store.SetStateObserver(p.observeStateChanges)
+	}
 	if s.drawChance(0.5) {
 		p.clockOffset -= s.now - snapshot.time
 		p.revertedProofEnd = never
@@ -157,6 +160,7 @@ func (s *simulation) revertMachine(m *machine, snapshot *machineSnapshot) {
 	}
 	// No two runs from one snapshot read the same nanoseconds.
 	p.clockOffset += s.drawDuration(1, time.Microsecond)
+	p.revertIndex = s.journal.getLast().Index
 	p.isReverted, s.reverts.incarnations = true, append(s.reverts.incarnations, p.voter.core.GetStatus().Incarnation)
 }
 

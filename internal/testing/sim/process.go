@@ -58,6 +58,8 @@ type process struct {
 	// scheduledSteps, by event sequence, is kept only in seeds with RevertSeedBit.
 	scheduledSteps map[uint64]scheduledStep
 	isReverted     bool
+	// revertIndex is the journal's last index at the latest revert, or 0. The process may have forgotten its reports up to it.
+	revertIndex uint64
 	// A process cannot measure the time that a revert has taken from a clock. revertedProofEnd is when the last proof from such a clock expires, or 0.
 	revertedProofEnd time.Duration
 }

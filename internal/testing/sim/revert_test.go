@@ -2,9 +2,12 @@ package sim
 
 import (
 	"flag"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 const quickRevertSeedCount = 60
@@ -27,6 +30,19 @@ func TestRevertSeeds(t *testing.T) {
 			require.Positive(t, total.pathCounts[path], "no seed reached the path %q", path)
 		}
 	}
+}
+
+// Confirmations succeed again after a revert, but the reverted voter can answer from before an earlier one.
+func TestRevertSeedsWithTheRoster(t *testing.T) {
+	const seedsPerRound, maxSeed = 15, 150
+	var err error
+	for first := uint64(1); first < maxSeed && err == nil && !t.Failed(); first += seedsPerRound {
+		total := runAll(t, seedsPerRound, func(index uint64) (Result, error) { return Run((first+index)|FleetSeedBit|RevertSeedBit, nil) })
+		if count := total.pathCounts[pathRevertedRead]; count > 0 {
+			err = fmt.Errorf("a reverted voter answered from before a confirmation in %d checks", count)
+		}
+	}
+	knownbug.ExpectFailure(t, "K472", err, "from before a confirmation")
 }
 
 func TestRevertSeedReplaysExactly(t *testing.T) {
