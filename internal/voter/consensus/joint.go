@@ -64,6 +64,9 @@ func (m *StateMachine) ChangeVoters(change VoterChange) (changeCount uint64, err
 	if err := w.checkNewSlots(slots, change.WaivesRollbackTolerance); err != nil {
 		return 0, err
 	}
+	if err := w.peers.checkMixedRetirement(slots); err != nil && !change.AbandonsHistory {
+		return 0, err
+	}
 	w.requestedSlots, w.abandonedNames = slots, nil
 	if change.AbandonsHistory {
 		w.abandonedNames = w.peers.listAbandonedNames(slots)
