@@ -10,7 +10,7 @@
 The joiner cannot decode it and takes another snapshot, and the edits in the meantime have replaced the values that it had copied.
 
 **Fix.** A joiner that keeps reading now pins its backlog. Before, it pinned nothing while the delta log had that backlog, although it needs whole values.
-The pin may exceed twice the retention's bytes by as much as then remains spare on the disk. It keeps the limits on changes and age of the other pins, which bound the memory.
+The pin may exceed twice the retention's bytes by as much as then remains spare on the disk. It keeps the limits on changes and age of the other pins, which bound the memory. Since [K1266](K1266-joiner-replays-a-burst.md) it holds only for a backlog of deltas that costs less than a snapshot.
 
 **Result.** In the scenario `K1026` of `experiments/overload`, a replica joins 18 MB on 8 Mbit/s, with a retention of 5 MiB. In three alternating runs it was incomplete after 80 s and four snapshots before, and is now live after 25, 26 and 24 s.
 

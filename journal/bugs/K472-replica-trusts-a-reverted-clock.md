@@ -11,3 +11,7 @@ The error is at most the time that the clock lost, and the counter removes it. T
 
 **Test.** The simulator allows that time only to a process that has received a report which depends on the reverted clock, and only while that report can count. With that change alone, the seed passes on the same commit.
 `consensus.TestVoterWithARevertedClockIsStaleWithinTwoSeconds` is expected to fail.
+
+**Confirmations.** A reviewer combined the simulator's reverts with its roster. 14 of 60 seeds confirmed nothing after the recovery, because `revertMachine` gave the reopened store no state observer. That was the simulator's fault, and is repaired.
+In 4 of 60 the reverted voter itself then answers from before a confirmation, with or without a reverted clock, as on bde1430. It has forgotten a report that the confirmation counted, and nothing tells it so.
+The simulator allows that only to the reverted process, and only for a confirmation of a batch from before the revert. `sim.TestRevertSeedsWithTheRoster` is expected to fail on it.

@@ -12,3 +12,6 @@ Rounds that the parent acknowledges failed in a model in four ways.
 **Cost.** The first lease of each stream waits for a commit, and a silent mirror counts for about 2 s longer.
 
 **Test.** `mirroring.TestUndetectedRestoreStillCountsALaterLease`, `mirroring.TestMirrorIsCountedBeforeItsRoundIsSaved`, `mirroring.TestSilentMirrorIsCountedForALeaseAfterItHasLeftItsRound` and `roster.TestRestoredLessorFindsEveryRoundThatItHasForgotten`.
+
+**A reviewer's lead, not followed.** On 42638b11 a first lease took up to 0.6 s instead of 24 ms at a round trip of 160 ms, and 2 to 3.6 s instead of under 0.1 s while writes saturated the links.
+Moving mirrors then refuse reads, but so do those of 0.4.0, and the runs were too noisy to show a regression.

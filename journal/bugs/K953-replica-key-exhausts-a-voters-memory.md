@@ -26,3 +26,6 @@ A limit for each host without a total was rejected, because it bounds nothing fo
 A reviewer did not list these as a known issue: the memory is bounded, and [the manual](../../docs/security.md) promises no more against a valid key.
 
 **Tests.** `server.TestReplicaHostThatHoldsTheMostIsDisconnected`, `server.TestFinishedMessagesOfAReplicaHoldNoMemory`, and the subtest `replica` of `test.TestCostliestRequestsStayWithinAMemoryCap`.
+
+**A reviewer's lead, not followed.** In one run without a control, on starved cores, 50 honest replicas of one host with 20 pending puts of 1 MB each filled the writer's 512 MiB. It closed 9 connections, and all nodes recovered.
+Each replica may send 8 MiB for each class before it has measured the path, so about 30 suffice. By the code, a closed forwarder resends its deltas as whole values, which adds to the overload. 40 replicas with edits of 1 MB held 200 MiB, because decoded sizes count.

@@ -3,12 +3,14 @@ package forward
 import (
 	"bytes"
 	"crypto/rand"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/txn"
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/voter/sequencer"
 )
@@ -142,7 +144,7 @@ func TestReceiptWindowCountsEditsAtTheirSizeOnTheLink(t *testing.T) {
 	require.Zero(t, session.receiptSize)
 }
 
-// K1265. After the result of one edit, the session sends 5 MB of whole values as deltas.
+// K1265. Before and after the result of one edit, the session sends 5 MB of whole values as deltas.
 func TestReceiptWindowCountsEditsWholeIfTheFeedHasThemWhole(t *testing.T) {
 	for _, dropsEncodings := range []bool{false, true} {
 		cluster, document := newTestCluster(t), make([]byte, 50_000)
@@ -157,13 +159,22 @@ func TestReceiptWindowCountsEditsWholeIfTheFeedHasThemWhole(t *testing.T) {
 		require.NoError(t, cluster.writer.Add(request, cluster.saveBatch))
 		sealed := cluster.writer.Seal(nil)
 		cluster.saveBatch(sealed)
-		session.ObserveBatch(sealed, 0)
-		for range 100 {
-			session.Submit(cluster.newEditRequest(document), nil, 0)
-			if message := session.TakeMessage(0); message != nil {
-				session.ObserveReceipt(newReceipt(message), 1)
+		sendEdits := func() {
+			for range 100 {
+				session.Submit(cluster.newEditRequest(document), nil, 0)
+				if message := session.TakeMessage(0); message != nil {
+					session.ObserveReceipt(newReceipt(message), 1)
+				}
 			}
 		}
+		if sendEdits(); dropsEncodings {
+			if !session.isReceiptWindowFull {
+				err = errors.New("the receipt window has space after 5 MB of edits without a result")
+			}
+			knownbug.ExpectFailure(t, "K1265", err, "the receipt window has space")
+		}
+		session.ObserveBatch(sealed, 0)
+		sendEdits()
 		require.Equal(t, dropsEncodings, session.isReceiptWindowFull)
 	}
 }
