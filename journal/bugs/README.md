@@ -656,3 +656,6 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1310 to K1314](K1310-K1314-gaps-in-the-agent-fixes.md): an OPA that starts during an outage confirms for an earlier one, and three more gaps in the agent's fixes
 - [K1259](K1259-failed-voter-copies-history.md): a voter whose storage has failed counts as one that copies or holds history
 - [K1340 to K1342](K1340-K1342-missing-and-wrong-alerts.md): no alert for a missing resume file, a stale voter that suppresses alerts, and a revoked node that appears incomplete
+- [K1282, K1320](K1282-K1320-earlier-writer-removes-the-history.md): a writer of 0.4.0 removes the only holder of the history
+- [K1266](K1266-joiner-replays-a-burst.md): a joiner replays a whole burst instead of taking a snapshot
+- [K1265](K1265-whole-edits-exceed-the-receipt-window.md): with `disable_compression`, a replica's own edits put it over 15 s behind (fixed in part)
