@@ -123,17 +123,24 @@ func (f *clientFlags) runWithFleet(ctx context.Context, run func(*transport.Pool
 		if err := getFleetDenial(fleet); err != nil {
 			return err
 		}
-		probed, _ := replica.SplitExpired(fleet)
-		for _, endpoint := range endpoints {
-			if !slices.ContainsFunc(probed, func(node replica.FleetNode) bool { return node.Peer.Address == endpoint.Peer.Address }) {
-				if endpoint.Err != nil {
-					endpoint.Err = fmt.Errorf("%s; no member has this address, so drop it from --endpoint if its node is gone", rpc.DescribeError(endpoint.Err))
-				}
-				fleet, probed = append(fleet, endpoint), append(probed, endpoint)
-			}
-		}
-		return run(pool, fleet)
+		return run(pool, appendEndpoints(fleet, endpoints))
 	})
+}
+
+// appendEndpoints appends each of endpoints that the walk of fleet has not probed.
+func appendEndpoints(fleet, endpoints []replica.FleetNode) []replica.FleetNode {
+	probed, _ := replica.SplitExpired(fleet)
+	for _, endpoint := range endpoints {
+		hasAddress := func(node replica.FleetNode) bool { return node.Peer.GetAddress() == endpoint.Peer.Address }
+		if slices.ContainsFunc(probed, hasAddress) {
+			continue
+		}
+		if endpoint.Err != nil && !slices.ContainsFunc(fleet, hasAddress) {
+			endpoint.Err = fmt.Errorf("%s; no member has this address, so drop it from --endpoint if its node is gone", rpc.DescribeError(endpoint.Err))
+		}
+		fleet, probed = append(fleet, endpoint), append(probed, endpoint)
+	}
+	return fleet
 }
 
 // getFleetDenial returns an error if no node of fleet has answered, and one has denied the caller.
