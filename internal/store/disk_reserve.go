@@ -18,6 +18,8 @@ const (
 	reservedCheckpointCount = 2
 	// A share of the file system is reserved for other files that grow meanwhile, such as a voter's log.
 	reservedShareDivisor, maxReservedShareSize = 32, 1 << 30
+	// minShareSegmentCount makes that share exceed one file of a voter's log, on a small file system too.
+	minShareSegmentCount = 6
 	// maxRefusalShareSize limits the part of that share in which new data is refused rather than delayed.
 	maxRefusalShareSize = 128 << 20
 )
@@ -98,5 +100,6 @@ func (p *planner) measureFreeSize() (freeSize, totalSize int64) {
 
 func (p *planner) isWithinReserve(maxShareSize int64) bool {
 	freeSize, totalSize := p.measureFreeSize()
-	return freeSize < reservedSegmentCount*p.options.SegmentSize+min(totalSize/reservedShareDivisor, maxShareSize)
+	shareSize := max(min(totalSize/reservedShareDivisor, maxShareSize), minShareSegmentCount*p.options.SegmentSize)
+	return freeSize < reservedSegmentCount*p.options.SegmentSize+shareSize
 }

@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"fmt"
+	"math"
 	"syscall"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 // sizeLimitedFS fails each write with ENOSPC that would raise the total size of the files above maxBytes.
@@ -60,8 +62,8 @@ func (f *sizeLimitedFile) WriteAt(data []byte, offset int64) (int, error) {
 
 // checkRecoveryAfterOverwrites overwrites keys on a disk of three times their size, with one call of Maintain for
 // every appliesPerMaintain batches, until Apply refuses one. It returns an error unless maintenance then becomes idle,
-// after which the store must save the next batch.
-func checkRecoveryAfterOverwrites(t *testing.T, appliesPerMaintain int, minAge time.Duration) error {
+// after which the store must save the next batch. Another file first takes up to otherFileSize bytes of the free space.
+func checkRecoveryAfterOverwrites(t *testing.T, appliesPerMaintain int, minAge time.Duration, otherFileSize int64) error {
 	const keyCount, valueSize, overwriteCount, maxMaintainCount = 200, 10_000, 2000, 200
 	disk := &sizeLimitedFS{maxBytes: 3 * keyCount * valueSize}
 	f := newFixture(t, newModel(1), configureDiskUse, func(options *store.Options) {
@@ -96,6 +98,7 @@ func checkRecoveryAfterOverwrites(t *testing.T, appliesPerMaintain int, minAge t
 			f.maintainOnce()
 		}
 	}
+	disk.maxBytes -= min(otherFileSize, disk.measureFreeBytes())
 
 	var err error
 	for range maxMaintainCount {
@@ -113,12 +116,22 @@ func checkRecoveryAfterOverwrites(t *testing.T, appliesPerMaintain int, minAge t
 
 func TestStoreRecoversAfterMaintenanceFallsBehind(t *testing.T) {
 	for _, appliesPerMaintain := range []int{1, 300, 10_000} {
-		require.NoError(t, checkRecoveryAfterOverwrites(t, appliesPerMaintain, time.Nanosecond), "%d batches for each call of Maintain", appliesPerMaintain)
+		require.NoError(t, checkRecoveryAfterOverwrites(t, appliesPerMaintain, time.Nanosecond, 0), "%d batches for each call of Maintain", appliesPerMaintain)
 	}
 }
 
 func TestStoreRecoversAfterHistoryThatCannotBeTrimmedYetFillsItsDisk(t *testing.T) {
-	require.NoError(t, checkRecoveryAfterOverwrites(t, 1, time.Minute))
+	require.NoError(t, checkRecoveryAfterOverwrites(t, 1, time.Minute, 0))
+}
+
+func TestStoreRecoversAfterAnotherFileGrowsBySixSegments(t *testing.T) {
+	var options store.Options
+	configureDiskUse(&options)
+	require.NoError(t, checkRecoveryAfterOverwrites(t, 1, time.Minute, 6*options.SegmentSize))
+}
+
+func TestStoreRecoversAfterAnotherFileTakesItsReserve(t *testing.T) {
+	knownbug.ExpectFailure(t, "K1281", checkRecoveryAfterOverwrites(t, 1, time.Minute, math.MaxInt64), "maintenance still fails")
 }
 
 func TestStoreAcceptsExcessHistoryUntilItsDiskIsNearlyFull(t *testing.T) {
