@@ -21,6 +21,7 @@ import (
 	"github.com/dosmark/tidemark/internal/replica/roster"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/serving/forward"
+	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
@@ -93,6 +94,8 @@ func (n *Node) buildRosterAgent(entry roster.Entry) *roster.Agent {
 		GetParents: n.replica.GetParents,
 		Network:    n.newNetwork(auth.RoleVoter, auth.RoleReplica),
 		Logger:     n.logger,
+
+		NewFormerNetwork: n.newFormerNetwork,
 	})
 }
 
@@ -144,17 +147,25 @@ func (n *Node) saveRosterRequest(ctx context.Context, request roster.Request) (r
 	return result.ReportIndex, result.Err
 }
 
-// startFormerForwarder returns a forwarder with the certificate that the node had as owner. No other may remove the entry of that name.
-func (n *Node) startFormerForwarder(ctx context.Context, owner string) (_ *forward.Forwarder, stopForwarder func(), _ error) {
+// newFormerNetwork connects to voters with the certificate that the node had as owner. No other may remove the entry of that name.
+func (n *Node) newFormerNetwork(owner string) (transport.Network, error) {
 	for _, former := range n.credentials.ListFormer() {
-		if peerpb.FormatOwner(former.GetClient()) != owner || n.permissions.CheckCertificate(former.GetClient()) != nil {
-			continue
+		if peerpb.FormatOwner(former.GetClient()) == owner && n.permissions.CheckCertificate(former.GetClient()) == nil {
+			return n.newMemberNetworkWith(former), nil
 		}
-		forwarder := forward.New(forward.Options{Store: n.store.Reader, Network: n.newMemberNetworkWith(former), Clock: n.clock, Logger: n.logger})
-		ctx, cancel := context.WithCancel(ctx)
-		var running sync.WaitGroup
-		running.Go(func() { forwarder.Run(ctx) })
-		return forwarder, func() { cancel(); running.Wait() }, nil
 	}
-	return nil, nil, fmt.Errorf("the node has no valid certificate of %s", owner)
+	return transport.Network{}, fmt.Errorf("the node has no valid certificate of %s", owner)
+}
+
+// startFormerForwarder returns a forwarder on the result of newFormerNetwork.
+func (n *Node) startFormerForwarder(ctx context.Context, owner string) (_ *forward.Forwarder, stopForwarder func(), _ error) {
+	network, err := n.newFormerNetwork(owner)
+	if err != nil {
+		return nil, nil, err
+	}
+	forwarder := forward.New(forward.Options{Store: n.store.Reader, Network: network, Clock: n.clock, Logger: n.logger})
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { forwarder.Run(ctx) })
+	return forwarder, func() { cancel(); running.Wait() }, nil
 }

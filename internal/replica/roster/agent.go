@@ -67,6 +67,8 @@ type Options struct {
 	GetParents func() (parents []*peerpb.Peer, isRelay bool)
 	Network    transport.Network
 	Logger     *slog.Logger
+	// NewFormerNetwork connects to voters as an owner that GetOwner has returned earlier.
+	NewFormerNetwork func(owner string) (transport.Network, error)
 }
 
 // Agent keeps a node's entry current, reports for the node and its subtree, and

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -13,12 +14,40 @@ import (
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/replica/roster/ownership"
+	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
-// deregisterThroughVoters asks all other voters to remove the process's rows, and returns nil once one has.
+// deregisterThroughVoters removes the process's rows, each with the certificate of its owner.
 // Unlike a forwarded update, it needs no current store, no forwarder and no slot.
 func (a *Agent) deregisterThroughVoters(ctx context.Context) error {
+	state := a.rows.resolveRows(a.options.Store.GetHead())
+	var formerOwners []string
+	if state.IsListed {
+		formerOwners = append(formerOwners, state.entry.Owner)
+	}
+	for _, entry := range state.formerEntries {
+		formerOwners = append(formerOwners, entry.Owner)
+	}
+	var removals errgroup.Group
+	removals.Go(func() error { return a.requestDeregistration(ctx, a.options.Network) })
+	for _, owner := range formerOwners {
+		if owner == "" || owner == a.options.GetOwner() {
+			continue
+		}
+		removals.Go(func() error {
+			network, err := a.options.NewFormerNetwork(owner)
+			if err != nil {
+				return err
+			}
+			return a.requestDeregistration(ctx, network)
+		})
+	}
+	return removals.Wait()
+}
+
+// requestDeregistration asks all other voters to remove the rows that the certificate of network owns, and returns nil once one has.
+func (a *Agent) requestDeregistration(ctx context.Context, network transport.Network) error {
 	head := a.options.Store.GetHead()
 	voters := peerpb.ExcludeAddress(peerpb.ListVoters(head.Membership), a.options.Entry.Address)
 	var calls sync.WaitGroup
@@ -28,7 +57,7 @@ func (a *Agent) deregisterThroughVoters(ctx context.Context) error {
 	results := make(chan error, len(voters))
 	for _, voter := range voters {
 		calls.Go(func() {
-			results <- a.callNode(voter.Address, func(connection *grpc.ClientConn) error {
+			results <- callNodeOn(network, voter.Address, func(connection *grpc.ClientConn) error {
 				_, err := peerpb.NewFleetClient(connection).Deregister(ctx, &peerpb.DeregisterRequest{ClusterId: head.ClusterID[:], MemberId: a.options.Entry.MemberId})
 				return err
 			})

@@ -13,6 +13,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/replica/roster/ownership"
+	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
@@ -80,7 +81,11 @@ func validateRegistration(registration *peerpb.StateUpdate) error {
 
 // callNode gives call a connection of its own to address.
 func (a *Agent) callNode(address string, call func(*grpc.ClientConn) error) error {
-	connection, err := a.options.Network.Connect(address)
+	return callNodeOn(a.options.Network, address, call)
+}
+
+func callNodeOn(network transport.Network, address string, call func(*grpc.ClientConn) error) error {
+	connection, err := network.Connect(address)
 	if err != nil {
 		return err
 	}
