@@ -2,7 +2,8 @@
 
 As root: TIDEMARK_BINARY=PATH unshare --net python3 runbooks.py lost-region|rolling-reboot [--control]
 
-lost-region (K900): after the runbook "Lost region", verify and a confirmation succeed, and no voter warns of its file.
+lost-region (K900): after the runbook "Lost region", verify and a confirmation succeed, no voter warns of its file,
+  and the writer moves to the new preferred region (K1246).
   --control restarts the remaining voters too.
 rolling-reboot (K888): three voters reboot in turn, each once the previous one passes /readyz, and writes do not stop.
   --control waits for /readyz?strict.
@@ -43,6 +44,9 @@ class Cluster:
         command = [self.binary, *arguments, "--endpoint", ",".join(map(self.get_address, endpoints))]
         return subprocess.run(command, capture_output=True, text=True, timeout=120, check=check)
 
+    def get_writer(self, endpoints: list[str]) -> str:
+        return str(json.loads(self.run_cli(endpoints, "status", "--output=json").stdout).get("writer", ""))
+
     def write_configuration(self, name: str, preferred_region: str) -> None:
         slots = ", ".join(f'{{name = "{voter}", region = "{region}", address = "{self.get_address(voter)}"}}' for voter, region in self.voters.items())
         (self.directory / f"{name}.toml").write_text(
@@ -78,7 +82,8 @@ class Cluster:
         self.voters = {f"{region}-{index + 1}": region for region in ("us-east", "us-west", "eu-west") for index in range(count_per_region)}
         for name in self.voters:
             self.write_configuration(name, "us-east")
-            subprocess.run([self.binary, "init", "--rollback-tolerance=0", f"--config={self.directory}/{name}.toml"], check=True, capture_output=True)
+            tolerance_flags = ["--rollback-tolerance=0"] if len(self.voters) % 2 else []
+            subprocess.run([self.binary, "init", *tolerance_flags, f"--config={self.directory}/{name}.toml"], check=True, capture_output=True)
             self.boot_voter(name)
         for name in self.voters:
             self.wait_until_ready(name)
@@ -93,23 +98,27 @@ def follow_lost_region(cluster: Cluster, is_control: bool) -> tuple[bool, str]:
     for old_name, new_name in replacements.items():
         del cluster.voters[old_name]
         cluster.voters[new_name] = "sa-east"
-        cluster.write_configuration(new_name, "us-west")
+        cluster.write_configuration(new_name, "sa-east")
         cluster.run_cli(endpoints, "admin", "replace-voter", old_name, new_name, "sa-east", cluster.get_address(new_name))
         cluster.boot_voter(new_name)
         cluster.wait_until_ready(new_name)
         for name in cluster.voters:
-            cluster.write_configuration(name, "us-west")
+            cluster.write_configuration(name, "sa-east")
         cluster.run_cli(endpoints, "fleet", "remove", old_name)
         endpoints = [new_name if name == old_name else name for name in endpoints]
     for name in cluster.voters if is_control else []:
         cluster.stop_voter(name, signal.SIGTERM)
         cluster.boot_voter(name)
         cluster.wait_until_ready(name)
+    deadline = time.monotonic() + 45
+    while not (writer := cluster.get_writer(endpoints)).startswith("sa-east") and time.monotonic() < deadline:
+        time.sleep(1)
     time.sleep(3)
     statuses = [json.loads(cluster.run_cli([name], "status", "--output=json").stdout) for name in cluster.voters]
     warnings = [warning for status in statuses for warning in status.get("warnings") or [] if "configuration file" in warning]
     exit_statuses = [cluster.run_cli(endpoints, *command, check=False).returncode for command in (["verify"], ["fleet", "wait"])]
-    return not warnings and not any(exit_statuses), f"verify and fleet wait exit with {exit_statuses}; the warnings are {warnings}"
+    is_correct = not warnings and not any(exit_statuses) and writer.startswith("sa-east")
+    return is_correct, f"verify and fleet wait exit with {exit_statuses}; the writer is {writer}; the warnings are {warnings}"
 
 
 def reboot_voters_in_turn(cluster: Cluster, is_control: bool) -> tuple[bool, str]:
