@@ -156,3 +156,14 @@ A model that wrote none of these changes read them, and ran nothing.
 | d509a0f9: `hasLostWriter` | Holds. It can only add a stale mark, and the first applied batch of the new or a later epoch ends that |
 | cc291b62: the simulator's operator ignores a voter without a slot | Holds. Such a voter asks for nothing, so it cannot agree to the wipe |
 | cc291b62: held moves extend the recovery | Looser by up to 28.5 s, and accepted: the simulator itself forbids a move for that time, and writes must be saved throughout. A slow admission in those seeds can hide in it |
+
+## The case for a lost region
+A reviewer who had not written it compared `experiments/runbooks/runbooks.py lost-region` with the earlier case for K900, and ran both. It is a fair replacement, given the runbook's new step 6, but was not accepted unchanged.
+
+| Finding | Result |
+|---|---|
+| Its `verify` half is the earlier case's control, and passes on bde1430. The earlier case still exits with 1 | Stands. That half of K900 is fixed by the manual, and `fleet` still lists a gone endpoint as a replica |
+| No test checked the advice to drop such an endpoint | `cli.TestOnlyTheEndpointOfNoMemberIsToBeDropped` checks the text, but not the exit status |
+| It never checked the writer's region, and so missed K1246 | It prefers the new region and checks the writer. It fails without that fix |
+| It waived the rollback tolerance for six voters | It uses the default |
+| It has no replica, so the step for `JOIN` is not run | Stands |

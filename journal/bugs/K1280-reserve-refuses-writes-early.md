@@ -6,7 +6,7 @@
 
 **Cause.** The store returned `ENOSPC` anywhere in its reserve of up to 1 GiB, as soon as one segment of history was beyond the retention and too young to be trimmed.
 
-**Fix.** It still runs the maintenance anywhere in the reserve. It refuses only in the last part: four segments, two checkpoints, and a 32nd of the file system up to 128 MiB.
+**Fix.** It still runs the maintenance anywhere in the reserve. It refuses only in the last part: four segments, two checkpoints, and a 32nd of the file system up to 128 MiB, and at least 48 MiB since [K1281](K1281-disk-full-of-garbage-stays-full.md).
 
 **Cost.** While the store refuses, other files such as a voter's log have 128 MiB to grow into, instead of 1 GiB. Equal voters still refuse together in that last part, where 0.4.0 went on until the disk was full.
 

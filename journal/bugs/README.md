@@ -659,3 +659,5 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1282, K1320](K1282-K1320-earlier-writer-removes-the-history.md): a writer of 0.4.0 removes the only holder of the history
 - [K1266](K1266-joiner-replays-a-burst.md): a joiner replays a whole burst instead of taking a snapshot
 - [K1265](K1265-whole-edits-exceed-the-receipt-window.md): with `disable_compression`, a replica's own edits put it over 15 s behind (fixed in part)
+- [K1249 and K1250](K1249-K1250-former-entry-and-endpoint-advice.md): the entry of an earlier certificate stays after a stop, and `verify` takes an expired member for none
+- [K1281](K1281-disk-full-of-garbage-stays-full.md): a very small disk that is full of garbage stays full (open)

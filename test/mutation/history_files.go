@@ -47,7 +47,7 @@ var historyFileMutations = []mutation{
 	},
 	{
 		"history: apply batches faster than the store frees their space",
-		[]edit{{"store/disk_reserve.go", "return freeSize < reservedSize", "return freeSize < reservedSize && false"}},
+		[]edit{{"store/disk_reserve.go", "return freeSize < reserved", "return false && freeSize < reserved"}},
 		"store.TestStoreRecoversAfterMaintenanceFallsBehind",
 	},
 	{
