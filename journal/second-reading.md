@@ -167,3 +167,11 @@ A reviewer who had not written it compared `experiments/runbooks/runbooks.py los
 | It never checked the writer's region, and so missed K1246 | It prefers the new region and checks the writer. It fails without that fix |
 | It waived the rollback tolerance for six voters | It uses the default |
 | It has no replica, so the step for `JOIN` is not run | Stands |
+
+## The adapted case of K832
+The original's agent has `--allow-stale` and no directory, so its first confirmation now fails for 30 s. [The copy](../experiments/persisted-opa/persisted_opa_gets_older_bundle.py) adds `--data-dir`.
+
+A reviewer who did not write that change found it as strict. With the flag, the case exits with 1 on bde1430 in 2 of 2 runs, and with 0 on the new code. The original flags also pass after a wait of 31 s, so the flag hides no return of K832.
+The reviewer added that the delay is a real cost for users of the manual of 0.4.0, even for an agent that has never had an OPA.
+
+That verdict is on the original script with the flag. The copy also has its own helper functions, which only their author has checked: it exits with 1 on bde1430 and with 0 on the new code, and its control passes on both.
