@@ -133,6 +133,8 @@ func TestMovingMirrorSurrendersOnlyWhatNoReadUses(t *testing.T) {
 	snapshot := second.newSnapshot(11, newUnchanged("allow/a", 2))
 	snapshot.Renewal.LeaseMs = 3500
 	second.sendResponse(snapshot)
+	require.EqualValues(t, 11, m.state.Index, "the second stream's commit must not wait for the first stream")
+	require.Nil(t, first.getStateAtSurrender())
 	first.sendResponse(first.newCommit(11, newDelete("deny/a", 11)))
 	require.Equal(t, time.Duration(second.heartbeatTime)+3500*time.Millisecond, first.getStateAtSurrender().leaseEnd)
 	require.EqualValues(t, 11, first.getStateAtSurrender().Index)

@@ -14,3 +14,5 @@
 
 **Corrected in the manual only.** A stopping voter refuses an HTTP client's write as `unavailable`. That is a true refusal, and a process that exits cannot avoid it, so "a restart refuses no write" was wrong.
 The new voters of an abandoned `set-voters` must be erased before they are added again. The sample scrape of the backup follower had the wrong port.
+
+**A lead that was no bug.** A diverged replica rejoins without an erasure once its source has trimmed its position. After two forks had written different values at the same keys and versions, such a replica had only the cluster's values.
