@@ -175,3 +175,14 @@ A reviewer who did not write that change found it as strict. With the flag, the 
 The reviewer added that the delay is a real cost for users of the manual of 0.4.0, even for an agent that has never had an OPA.
 
 That verdict is on the original script with the flag. The copy also has its own helper functions, which only their author has checked: it exits with 1 on bde1430 and with 0 on the new code, and its control passes on both.
+
+## The old stream of a moving mirror
+A reviewer who did not write 41ec6bbc ([K1290](bugs/K1290-moving-mirror-loses-a-notice.md)) read the two tests that it changed.
+
+| Change | Verdict |
+|---|---|
+| `TestMovingMirrorSurrendersOnlyWhatNoReadUses` lets the old stream catch up | Repaired. It still catches a surrender before the state without that lease is published. But the old stream now supplied index 11 itself, so that assertion proved nothing about the new one. The test now checks the index before the old stream catches up |
+| `TestAgentLeavesANodeThatDoesNotRegisterIt` does the same | Holds. It fails if the agent waits 100 times as long for its registration. Both tests fail if the old stream stays open after it has caught up |
+
+On real processes, six voters were restarted once each and three replicas twice each, under 60 to 110 writes a second. That ran with 16 mirrors, and with 32, of which half had round trips of 2, 80 or 200 ms to their nodes.
+Half were agents, and half had an idle prefix. None got a stale notice or refused any of 437,000 reads. A pause of all voters, as a control, did give notices. The race of K1290 itself was not forced.
