@@ -40,8 +40,10 @@ On a terminal, the command asks for that. It then waits until every node has app
 	isAttested := command.Flags().Bool("yes", false, "do not ask for confirmation")
 	acceptsExpired := command.Flags().Bool("accept-expired", false, "proceed although expired and fenced nodes are not asked, and may run an earlier release")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		progress := upgradeProgress{}
 		err := flags.runWithFleet(command.Context(), func(_ *transport.Pool, fleet []replica.FleetNode) error {
 			nodes := listNodesToUpgrade(fleet)
+			progress.observeNodes(nodes)
 			err := errors.Join(checkNoEntryServesStale(fleet), checkFleetReadsLatestFormat(nodes))
 			if !*acceptsExpired {
 				err = errors.Join(err, checkNoMemberIsExpired(fleet), checkNoFencedMemberIsOutdated(fleet))
@@ -67,16 +69,17 @@ On a terminal, the command asks for that. It then waits until every node has app
 		if err != nil {
 			return err
 		}
-		return waitForUpgradedFleet(command.Context(), flags)
+		return waitForUpgradedFleet(command.Context(), flags, progress)
 	}
 	return command
 }
 
 // waitForUpgradedFleet asks each node itself, since a replica whose parent withholds the upgrade still accepts unsigned batches.
-func waitForUpgradedFleet(ctx context.Context, flags *clientFlags) error {
+func waitForUpgradedFleet(ctx context.Context, flags *clientFlags, progress upgradeProgress) error {
 	for deadline := time.Now().Add(upgradeConfirmationTimeout); ; {
 		err := flags.runWithFleet(ctx, func(_ *transport.Pool, fleet []replica.FleetNode) error {
-			return checkFleetHasLatestFormat(listNodesToUpgrade(fleet))
+			progress.observeNodes(listNodesToUpgrade(fleet))
+			return progress.checkCompletion()
 		})
 		if err == nil {
 			return nil
@@ -87,14 +90,31 @@ func waitForUpgradedFleet(ctx context.Context, flags *clientFlags) error {
 	}
 }
 
-func checkFleetHasLatestFormat(fleet []replica.FleetNode) error {
-	var errs []error
-	for _, node := range fleet {
-		if node.Status.GetFormatVersion() < batch.LatestFormatVersion {
-			errs = append(errs, fmt.Errorf("node %q has not applied format version %d", node.Peer.Name, batch.LatestFormatVersion))
+// upgradeProgress says whether each node that the command has seen has reported the latest format version.
+// It keeps a node that leaves the roster meanwhile, since that may have expired or been fenced, and still be running.
+type upgradeProgress map[upgradedNode]bool
+
+type upgradedNode struct{ name, address string }
+
+func (p upgradeProgress) observeNodes(nodes []replica.FleetNode) {
+	for _, node := range nodes {
+		key := upgradedNode{node.Peer.Name, node.Peer.Address}
+		p[key] = p[key] || node.Status.GetFormatVersion() >= batch.LatestFormatVersion
+	}
+}
+
+func (p upgradeProgress) checkCompletion() error {
+	var names []string
+	for node, isUpgraded := range p {
+		if !isUpgraded {
+			names = append(names, node.name)
 		}
 	}
-	return errors.Join(errs...)
+	if len(names) == 0 {
+		return nil
+	}
+	slices.Sort(names)
+	return fmt.Errorf("the nodes %q have not applied format version %d", names, batch.LatestFormatVersion)
 }
 
 // listNodesToUpgrade returns fleet without the expired members and the placeholders.

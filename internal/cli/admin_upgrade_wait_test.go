@@ -18,7 +18,15 @@ func TestUpgradeIsUnconfirmedUntilEveryNodeReportsIt(t *testing.T) {
 		{Peer: &peerpb.Peer{Name: "behind"}, Status: &peerpb.NodeStatus{FormatVersion: batch.FormatVersion4, MaxFormatVersion: batch.LatestFormatVersion}},
 		{Peer: &peerpb.Peer{Name: "silent"}, Err: errors.New("no answer")},
 	}
-	require.NoError(t, checkFleetHasLatestFormat(fleet[:1]))
-	require.ErrorContains(t, checkFleetHasLatestFormat(fleet), `"behind" has not applied`)
-	require.ErrorContains(t, checkFleetHasLatestFormat(fleet), `"silent" has not applied`)
+	progress := upgradeProgress{}
+	progress.observeNodes(fleet)
+	require.ErrorContains(t, progress.checkCompletion(), `["behind" "silent"] have not applied`)
+
+	fleet[1].Status.FormatVersion = batch.LatestFormatVersion
+	progress.observeNodes(fleet[:2])
+	require.ErrorContains(t, progress.checkCompletion(), `["silent"] have not applied`, "K1332: it has only expired")
+
+	fleet[2].Status = fleet[0].Status
+	progress.observeNodes(fleet)
+	require.NoError(t, progress.checkCompletion())
 }

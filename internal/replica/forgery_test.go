@@ -109,15 +109,15 @@ func TestFetchedValueThatOnlyAParentHasMadeIsRefused(t *testing.T) {
 	replica := c.newIdleReplica(forger)
 	require.NoError(t, c.installIndex(replica, c.voters[0].self))
 	require.Equal(t, forger.Peer.Address, copyTopology{replica}.ListFetchSources()[0].Address)
-	requireFetchedValue(t, replica, genuine)
+	requireFetchedValue(t, replica, store.HeadCursor, genuine)
 }
 
-func requireFetchedValue(t *testing.T, replica *Replicator, expected []byte) {
-	_, err := replica.options.Store.Get([]byte(policyKey), store.HeadCursor, nil)
+func requireFetchedValue(t *testing.T, replica *Replicator, cursor uint64, expected []byte) {
+	_, err := replica.options.Store.Get([]byte(policyKey), cursor, nil)
 	missing, isMissing := errors.AsType[*store.MissingValueError](err)
 	require.True(t, isMissing, "%v", err)
 	require.NoError(t, replica.FetchValues(t.Context(), []store.ValueRef{{Key: missing.Key, Version: missing.Version}}))
-	record, err := replica.options.Store.Get([]byte(policyKey), store.HeadCursor, nil)
+	record, err := replica.options.Store.Get([]byte(policyKey), cursor, nil)
 	require.NoError(t, err)
 	require.Equal(t, expected, record.Value)
 }
@@ -191,21 +191,28 @@ func TestEarlierAnswerOfAVoterWaivesNoSnapshotHash(t *testing.T) {
 	require.ErrorIs(t, c.installIndex(replica, forger.Peer), errNoVoter)
 }
 
-// K1221
+// K1221, K1330
 func TestValueWithoutASecureHashComesFromAVoter(t *testing.T) {
 	t.Parallel()
-	c := &testCluster{t: t, authority: testtls.NewAuthority(t.TempDir(), ""), journal: batchtest.NewVersion1Journal()}
-	c.journal.Upgrade(batch.FormatVersion4)
-	startTestCluster(c, 1)
-	genuine, forged := batchtest.NewCollidingValues(1000)
-	forger := c.startForger(genuine, forged)
-	replica := c.newIdleReplica(forger)
-	require.NoError(t, c.installIndex(replica, c.voters[0].self))
-	c.publishBatch(func() batch.Batch {
-		c.journal.Upgrade(batch.FormatVersion5)
-		return c.journal.Seal(nil)
-	})
-	replica.feed.Subscribe(t.Context(), newTarget(c.voters[0].self, transport.ClassJournal), false, func(error) {})
-	c.waitUntil("the replica has the upgrade", func() bool { return replica.options.Store.GetHead().HasSecureHashes() })
-	requireFetchedValue(t, replica, genuine)
+	for name, isOverwritten := range map[string]bool{"current": false, "overwritten": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := &testCluster{t: t, authority: testtls.NewAuthority(t.TempDir(), ""), journal: batchtest.NewVersion1Journal()}
+			c.journal.Upgrade(batch.FormatVersion4)
+			startTestCluster(c, 1)
+			genuine, forged := batchtest.NewCollidingValues(1000)
+			replica := c.newIdleReplica(c.startForger(genuine, forged))
+			require.NoError(t, c.installIndex(replica, c.voters[0].self))
+			cursor := replica.options.Store.GetHead().Cursor
+			c.publishBatch(func() batch.Batch {
+				if c.journal.Upgrade(batch.FormatVersion5); isOverwritten {
+					c.journal.AppendTransaction(batch.Entry{}, batchtest.Write{Key: policyKey, Value: []byte("later")})
+				}
+				return c.journal.Seal(nil)
+			})
+			replica.feed.Subscribe(t.Context(), newTarget(c.voters[0].self, transport.ClassJournal), false, func(error) {})
+			c.waitUntil("the replica has the upgrade", func() bool { return replica.options.Store.GetHead().HasSecureHashes() })
+			requireFetchedValue(t, replica, cursor, genuine)
+		})
+	}
 }

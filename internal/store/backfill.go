@@ -160,3 +160,15 @@ func (s *state) takeUnsavedHashes() bool {
 	}
 	return isDue
 }
+
+// HasUnhashedValue reports whether the cluster has secure hashes, and that of one of references is unknown. The backfill covers only current values.
+func (r *valueReader) HasUnhashedValue(references []ValueRef) bool {
+	if len(references) == 0 || !r.GetHead().HasSecureHashes() {
+		return false
+	}
+	defer r.mutex.RLock().Unlock()
+	return slices.ContainsFunc(references, func(reference ValueRef) bool {
+		value, found := r.index.FindValue(reference.Key, reference.Version)
+		return found && value.IsValueUnhashed()
+	})
+}

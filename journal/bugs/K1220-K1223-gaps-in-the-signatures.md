@@ -12,5 +12,13 @@ It showed seven forgeries of batches, deltas, values and snapshots on 0.4.0. Thi
 
 The tester's scripts for K1221 and K1222 pass. That of K1220 now ends at `admin upgrade`, which exits with status 6 and names the replica.
 
+A second tester found what these fixes had left:
+
+| Bug | Symptom and cause | Result |
+|---|---|---|
+| K1330 | A read at an earlier cursor fetched an overwritten value without a hash from a replica, since only current values were counted | Fixed: each fetch checks its own values. The test of K1221 has that case |
+| K1332 | `admin upgrade` succeeded when the replica that lacked the upgrade expired during its wait | Fixed: it waits for every node that it has seen. A node that stops at that moment causes status 6, and a repeat succeeds |
+| K1331 | A joiner stays incomplete behind a region's only relay that forges values | Not changed, and the manual was corrected. It shows no forged value, and the relay could withhold them too. An honest source with a damaged disk sends wrong values as well |
+
 **Leads that nobody has run.** One voter that has trimmed a batch forces a snapshot, although another may have it. A replica's key can keep the voters' two permits for hashes busy, and so delay joins.
 An upgraded replica that restarts while voters of 0.4.0 have no quorum applies no batch until they have one.

@@ -646,7 +646,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1238](K1238-starting-node-logs-a-false-denial.md): a starting node logs a denial for the watch of a client that has the grant
 - [K1290](K1290-moving-mirror-loses-a-notice.md): a mirror that moves to another node can lose a stale notice
 - [K1291](K1291-cluster-state-is-exported-before-its-refusal.md): `GetClusterState` exports the state before it refuses
-- [K1220 to K1223](K1220-K1223-gaps-in-the-signatures.md): forged data around `admin upgrade`, a joiner that keeps a forging source, and slow hashes of snapshots
+- [K1220 to K1223, K1330 to K1332](K1220-K1223-gaps-in-the-signatures.md): forged data around `admin upgrade`, a joiner that keeps a forging source, and slow hashes of snapshots
 - [K1292](K1292-late-replicas-stay-in-the-tree.md): several late replicas delay a healthy one (open)
 - [K1245](K1245-removal-of-a-running-node-takes-its-agent.md): `fleet remove` for a running node takes a stopped agent with its name
 - [K1246, K1247 and K1257](K1246-K1247-reload-of-the-voter-file.md): the reload of a voter's file omits the preferred region, and can block the exit

@@ -62,7 +62,7 @@ var signatureMutations = []mutation{
 	},
 	{
 		"signatures: fetch a value without a secure hash from a replica",
-		[]edit{{"replica/snapshot/copier.go", "UnhashedValueCount > 0", "UnhashedValueCount < 0"}},
+		[]edit{{"replica/snapshot/copier.go", "c.options.Store.HasUnhashedValue(references)", "false"}},
 		"replica.TestValueWithoutASecureHashComesFromAVoter",
 	},
 	{

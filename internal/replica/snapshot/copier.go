@@ -109,9 +109,10 @@ func (c *Copier) Run(ctx context.Context) {
 	}
 }
 
-// NeedsVoters reports whether values must come from voters. An index from before format version 5 has no secure hash to check them against.
-func (c *Copier) NeedsVoters() bool {
-	return c.options.VoterPool != nil && c.options.Store.GetHead().UnhashedValueCount > 0
+// NeedsVoters reports whether the current values, or those of references, must come from voters.
+// An index from before format version 5 has no secure hash to check them against.
+func (c *Copier) NeedsVoters(references ...store.ValueRef) bool {
+	return c.options.VoterPool != nil && (c.options.Store.GetHead().UnhashedValueCount > 0 || c.options.Store.HasUnhashedValue(references))
 }
 
 // StartCopy makes Run look for missing values now.

@@ -47,7 +47,7 @@ func (c *Copier) FetchValues(ctx context.Context, references []store.ValueRef) e
 	peers := c.options.Topology.ListFetchSources()
 	for _, peer := range peers {
 		var absent []store.ValueRef
-		err := c.useValueStream(ctx, peer, transport.ClassJournal, fetchTimeout, func(readValues readValuesFunc) error {
+		err := c.useValueStream(ctx, peer, transport.ClassJournal, fetchTimeout, references, func(readValues readValuesFunc) error {
 			for len(references) > 0 {
 				requested := references[:min(len(references), maxFetchLength)]
 				buffers.BuildRequest(requested).IsUrgent = true
@@ -93,13 +93,14 @@ func (c *Copier) FetchValues(ctx context.Context, references []store.ValueRef) e
 // readValuesFunc sends the request in buffers and waits for its response, which is valid until buffers is used again.
 type readValuesFunc func(buffers *TransferBuffers) (*peerpb.ReadValuesResponse, error)
 
-// useValueStream calls use with a ReadValues stream to peer. A request fails once no byte has arrived for timeout.
+// useValueStream calls use with a ReadValues stream to peer, for references or, if that is nil, for current values.
+// A request fails once no byte has arrived for timeout.
 // The stream is closed while use is slow, as under a rate limit or on a slow disk, so that the source can serve others (I11).
-func (c *Copier) useValueStream(ctx context.Context, peer *peerpb.Peer, class transport.Class, timeout time.Duration, use func(readValuesFunc) error) error {
+func (c *Copier) useValueStream(ctx context.Context, peer *peerpb.Peer, class transport.Class, timeout time.Duration, references []store.ValueRef, use func(readValuesFunc) error) error {
 	var useErr error
 	var progress transport.Progress
 	pool := c.options.Pool
-	if c.NeedsVoters() {
+	if c.NeedsVoters(references...) {
 		pool = c.options.VoterPool
 	}
 	err := pool.UseTargetWithProgress(newTarget(peer, class), &progress, func(connection *grpc.ClientConn) error {
@@ -117,7 +118,7 @@ func (c *Copier) useValueStream(ctx context.Context, peer *peerpb.Peer, class tr
 			response := buffers.resetResponse()
 			err := rpc.ReceiveInto(&buffers.received, stream, response)
 			c.options.Topology.CountBootstrapBytes(peer, response.GetValuesSize())
-			if err == nil && pool != c.options.VoterPool && c.NeedsVoters() {
+			if err == nil && pool != c.options.VoterPool && c.NeedsVoters(references...) {
 				err = errors.New("the format version has been raised, so the remaining values must come from a voter")
 			}
 			return response, err

@@ -52,7 +52,7 @@ func (c *Copier) copyPartition(ctx context.Context, assignment Assignment, missi
 func (p *partitionCopy) copyValues(ctx context.Context, remaining []store.ValueRef) (err error) {
 	stores, ctx := errgroup.WithContext(ctx)
 	if len(remaining) > 0 {
-		err = p.useValueStream(ctx, p.assignment.Peer, transport.ClassBulk, stallTimeout, func(readValues readValuesFunc) error {
+		err = p.useValueStream(ctx, p.assignment.Peer, transport.ClassBulk, stallTimeout, nil, func(readValues readValuesFunc) error {
 			for len(remaining) > 0 {
 				p.waitForJournal(ctx)
 				p.mutex.Lock()

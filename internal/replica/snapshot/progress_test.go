@@ -129,7 +129,7 @@ func TestFetchLeavesASilentSource(t *testing.T) {
 		f.byteDelay.Store(int64(time.Second))
 		var hasFailed atomic.Bool
 		go func() {
-			_ = f.newCopier(0).useValueStream(t.Context(), f.source.peer, transport.ClassBulk, fetchTimeout, func(readValues readValuesFunc) error {
+			_ = f.newCopier(0).useValueStream(t.Context(), f.source.peer, transport.ClassBulk, fetchTimeout, nil, func(readValues readValuesFunc) error {
 				_, err := readValues(new(TransferBuffers))
 				hasFailed.Store(err != nil)
 				return err
