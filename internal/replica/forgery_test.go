@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"log/slog"
+	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -56,11 +59,21 @@ func (c *testCluster) startForger(genuine, forged []byte) *peerpb.NodeStatus {
 	return forger.buildNodeStatus()
 }
 
+// voterDialer stands for the check of a voter's certificate.
+type voterDialer struct{ cluster *testCluster }
+
+func (d voterDialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	if !slices.ContainsFunc(d.cluster.voters, func(voter *testNode) bool { return voter.self.Address == address }) {
+		return nil, errors.New("the server is no voter")
+	}
+	return d.cluster.DialContext(ctx, network, address)
+}
+
 // newIdleReplica returns an empty replica that copies only what the test tells it to.
 func (c *testCluster) newIdleReplica(upstream *peerpb.NodeStatus) *Replicator {
 	options := Options{
 		Name: "victim", Region: replicaRegion, Store: c.openStore(faultfs.NewMemory(0), false), Liveness: liveness.NewTracker(clock.System{}),
-		Network: transport.Network{Dialer: c}, VoterNetwork: transport.Network{Dialer: c}, Clock: clock.System{}, Logger: slog.New(slog.DiscardHandler),
+		Network: transport.Network{Dialer: c}, VoterNetwork: transport.Network{Dialer: voterDialer{c}}, Clock: clock.System{}, Logger: slog.New(slog.DiscardHandler),
 	}
 	c.addSigning(&options)
 	replica := New(options)
