@@ -186,3 +186,6 @@ A reviewer who did not write 41ec6bbc ([K1290](bugs/K1290-moving-mirror-loses-a-
 
 On real processes, six voters were restarted once each and three replicas twice each, under 60 to 110 writes a second. That ran with 16 mirrors, and with 32, of which half had round trips of 2, 80 or 200 ms to their nodes.
 Half were agents, and half had an idle prefix. None got a stale notice or refused any of 437,000 reads. A pause of all voters, as a control, did give notices. The race of K1290 itself was not forced.
+
+## A reverted voter's reads in the simulator
+A model that did not write e3531cd4 read its allowance for a reverted voter's reads from before a confirmation, and accepted it. It covers only that process, only while no later confirmation exists, and only seeds with both a roster and a revert, which no test ran before. An expected failure counts those reads as K472.

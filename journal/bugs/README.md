@@ -602,7 +602,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1023, K1025](K1023-K1025-delta-files-fill-the-disk.md): delta files fill a disk for good, and voters erase their history to make room for them
 - [K1024](K1024-replay-costs-more-than-a-snapshot.md): on a narrow link, a replica replays 40 times the bytes of a snapshot
 - [K1026](K1026-joiner-outlasts-the-retention.md): under edits, a joiner whose copy outlasts the retention never completes (fixed in part)
-- [K1073](K1073-slow-voter-fills-its-disk.md): a voter whose compaction falls behind fills its disk, and does not recover
+- [K1073](K1073-slow-voter-fills-its-disk.md): a voter whose compaction falls behind fills its disk, and does not recover (in part; see K1281)
 - [K1046](K1046-cut-off-migration-prints-no-lag.md): `migrate-etcd` prints a lag of 0 while its node is cut off
 - [K1049](K1049-upgrade-ignores-evicted-nodes.md): with `max-staleness`, `admin upgrade` succeeds beside a silent node of an earlier release
 - [K1063](K1063-saved-apply-is-refused-by-another-release.md): in a rolling upgrade, a saved `apply` is reported as refused
