@@ -229,3 +229,19 @@ func TestValueWithoutASecureHashComesFromAVoter(t *testing.T) {
 		})
 	}
 }
+
+func TestSnapshotThatOutlastsTheUpgradeNeedsAHash(t *testing.T) {
+	t.Parallel()
+	c := newSignedCluster(t, 1, store.Retention{})
+	forger := c.startForger([]byte("deny"), []byte("allow"))
+	replica := c.newIdleReplica(forger)
+	transfer, isUpgraded := replica.newIndexTransfer(forger.Peer), false
+	transfer.FetchHash = func(ctx context.Context, index uint64) (hash []byte, err error) {
+		if isUpgraded {
+			hash, err = replica.voters.fetchSnapshotHash(ctx, index)
+		}
+		isUpgraded = true
+		return hash, err
+	}
+	require.ErrorIs(t, transfer.Install(t.Context(), func() {}), snapshot.ErrForged)
+}

@@ -20,5 +20,8 @@ A second tester found what these fixes had left:
 | K1332 | `admin upgrade` succeeded when the replica that lacked the upgrade expired during its wait | Fixed: it waits for every node that it has seen. A node that stops at that moment causes status 6, and a repeat succeeds |
 | K1331 | A joiner stays incomplete behind a region's only relay that forges values | Not changed, and the manual was corrected. It shows no forged value, and the relay could withhold them too. An honest source with a damaged disk sends wrong values as well |
 
+It also read that a source could delay a snapshot, whose hash a voter had waived, until after the upgrade. The joiner now asks again after the last chunk (`replica.TestSnapshotThatOutlastsTheUpgradeNeedsAHash`).
+Before the upgrade and without a live voter, a joiner installs no snapshot, which 0.4.0 did. Neither serves reads then.
+
 **Leads that nobody has run.** One voter that has trimmed a batch forces a snapshot, although another may have it. A replica's key can keep the voters' two permits for hashes busy, and so delay joins.
 An upgraded replica that restarts while voters of 0.4.0 have no quorum applies no batch until they have one.

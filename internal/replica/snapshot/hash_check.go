@@ -52,8 +52,12 @@ func (c *hashCheck) verifySnapshot(ctx context.Context) error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	case expected := <-c.expectedHash:
-		if expected == nil {
-			return nil
+		if expected == nil { // The source could have delayed the chunks until the format version was raised.
+			cut, _ := c.install.GetCut()
+			var fetchErr error
+			if expected, fetchErr = c.fetchHash(ctx, cut.Index); expected == nil || fetchErr != nil {
+				return fetchErr
+			}
 		}
 		if err == nil && !bytes.Equal(actual[:], expected) {
 			err = fmt.Errorf("%w: its hash is %x, expected %x", ErrForged, actual, expected)
