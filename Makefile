@@ -20,7 +20,7 @@ build:
 
 # The numbers are the cores that each group needs to run beside the others.
 test:
-	@scripts/run-side-by-side test-models:6 test-parallel:8 test-processes:12 test-quiet:6
+	@scripts/run-side-by-side test-models:2 test-parallel:8 test-processes:16 test-quiet:6
 
 # These have no time bounds, and would take every core from the tests that do.
 test-models:

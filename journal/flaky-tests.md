@@ -183,3 +183,11 @@ Behind that timeout, the test had a second failure: its request for the new meth
 Two clusters and a build of the tests shared four cores. `TestWriterSyncFailsDuringBootstrapWithEdits` saw the notices of one node after 2.4 s, and `TestWriterSyncFailsBesideMirrors` [that of one mirror](bugs/K1171-mirror-of-a-paused-node-has-no-margin.md) after 4.9 s.
 In the first, two watches of one voter got the same notice 1.1 s apart, so the delivery was late, not the decision. With one cluster on those cores, both tests had every notice within 0.4 s. Nothing was changed.
 A mirror could lose its notice during a move, which is fixed since as [K1290](bugs/K1290-moving-mirror-loses-a-notice.md).
+
+## Six clusters on twelve cores
+
+`TestOnlyTheCommandChangesPermissions` failed once in CI on 9cefe4ac, without other work on the machine. Its etcd watch ended 1.1 s before the others, and the count of denials was not 12.
+With 16 copies on two cores, the log of such a run shows 11 denials, and a replica that had lost its upstream just before. That a stale replica ended the watch is inferred from this.
+
+In that run of CI, the load average was 60 to 118 for minutes, while only the twelve cores of `./test` were busy. So those cores were saturated, which probably also added to [K1170](bugs/K1170-replicas-miss-the-notice-of-an-election.md).
+The group still runs six clusters at a time, but on sixteen cores, four of which the simulator and the searches had. No test's limit, timing or workload has changed.

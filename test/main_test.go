@@ -29,9 +29,9 @@ var executable string
 
 func TestMain(m *testing.M) {
 	flag.StringVar(&executable, "executable", "", "absolute path of the program to test, such as a race build (default: build it)")
-	// A cluster under load needs about one core. Without spare ones, no node can
-	// keep a promise that has a time bound. An explicit -parallel overrides this.
-	if err := flag.Set("test.parallel", strconv.Itoa(max(1, runtime.GOMAXPROCS(0)/2))); err != nil {
+	// A cluster under load, with its clients and its checker, can need two cores. Without
+	// spare ones, no node can keep a promise that has a time bound. An explicit -parallel overrides this.
+	if err := flag.Set("test.parallel", strconv.Itoa(max(1, runtime.GOMAXPROCS(0)*3/8))); err != nil {
 		log.Fatal(err)
 	}
 	flag.Parse()
