@@ -16,10 +16,16 @@ const forgerSuspension = time.Minute
 // recordForgery makes the probes of source fail for a while, if err proves that it has sent forged data.
 func (n *Replicator) recordForgery(source *peerpb.Peer, err error) {
 	if errors.Is(err, signing.ErrForged) || errors.Is(err, snapshot.ErrForged) {
-		n.options.Logger.Error("a source has sent data that the voters did not save", "source", source.Name, "address", source.Address, "error", err)
-		n.forgers.Store(source.Address, n.options.Clock.GetElapsed()+forgerSuspension)
+		n.suspendForger(source, err)
 	}
 }
+
+func (n *Replicator) suspendForger(source *peerpb.Peer, err error) {
+	n.options.Logger.Error("a source has sent data that the voters did not save", "source", source.Name, "address", source.Address, "error", err)
+	n.forgers.Store(source.Address, n.options.Clock.GetElapsed()+forgerSuspension)
+}
+
+func (n *Replicator) isForger(peer *peerpb.Peer) bool { return n.checkForger(peer) != nil }
 
 func (n *Replicator) checkForger(peer *peerpb.Peer) error {
 	if end, isKnown := n.forgers.Load(peer.Address); isKnown {

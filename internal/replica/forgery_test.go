@@ -123,6 +123,7 @@ func TestFetchedValueThatOnlyAParentHasMadeIsRefused(t *testing.T) {
 	require.NoError(t, c.installIndex(replica, c.voters[0].self))
 	require.Equal(t, forger.Peer.Address, copyTopology{replica}.ListFetchSources()[0].Address)
 	requireFetchedValue(t, replica, store.HeadCursor, genuine)
+	require.False(t, peerpb.ContainsAddress(copyTopology{replica}.ListFetchSources(), forger.Peer.Address), "K1331")
 }
 
 func requireFetchedValue(t *testing.T, replica *Replicator, cursor uint64, expected []byte) {
@@ -244,4 +245,23 @@ func TestSnapshotThatOutlastsTheUpgradeNeedsAHash(t *testing.T) {
 		return hash, err
 	}
 	require.ErrorIs(t, transfer.Install(t.Context(), func() {}), snapshot.ErrForged)
+}
+
+// K1331
+func TestCopyLeavesASourceOfForgedValues(t *testing.T) {
+	t.Parallel()
+	c := newSignedCluster(t, 1, store.Retention{})
+	genuine, forged := batchtest.NewCollidingValues(1000)
+	forger := c.startForger(genuine, forged)
+	forger.IsVoter = false
+	replica := c.newIdleReplica(forger)
+	require.NoError(t, c.installIndex(replica, c.voters[0].self))
+	require.Len(t, copyTopology{replica}.ListCopySources(), 1, "only a relay copies from voters")
+
+	c.runUntilCleanup(replica.copier.Run)
+	c.waitUntil("the replica is complete", func() bool { return replica.options.Store.GetHead().IsComplete() })
+	record, err := replica.options.Store.Get([]byte(policyKey), store.HeadCursor, nil)
+	require.NoError(t, err)
+	require.Equal(t, genuine, record.Value)
+	require.ErrorContains(t, replica.checkForger(forger.Peer), "has recently sent forged data")
 }

@@ -12,14 +12,14 @@ type copyTopology struct {
 	node *Replicator
 }
 
-// ListCopySources names voters only for a voter or a relay. Every other replica
+// ListCopySources names voters only for a voter, a relay, or a replica below a forger. Every other replica
 // waits for its region to have a value, so that it crosses regions only once.
 func (t copyTopology) ListCopySources() []*peerpb.Peer {
 	replicas, voters := t.listNeighbors()
 	if t.node.copier.NeedsVoters() {
 		return voters
 	}
-	if t.node.options.IsVoter || t.node.view.Load().Upstream.GetIsVoter() {
+	if t.node.options.IsVoter || t.node.view.Load().Upstream.GetIsVoter() || slices.ContainsFunc(replicas, t.node.isForger) {
 		return append(replicas, voters...)
 	}
 	return replicas
@@ -30,7 +30,7 @@ func (t copyTopology) ListFetchSources() []*peerpb.Peer {
 	if t.node.copier.NeedsVoters() {
 		return voters
 	}
-	return append(replicas, voters...)
+	return append(slices.DeleteFunc(replicas, t.node.isForger), voters...)
 }
 
 // listNeighbors returns the region's replicas above this node, and the other voters. Both start with the nearest.
@@ -63,6 +63,8 @@ func (t copyTopology) ProbePeer(ctx context.Context, peer *peerpb.Peer, request 
 	}
 	return status
 }
+
+func (t copyTopology) RecordForgery(peer *peerpb.Peer, err error) { t.node.suspendForger(peer, err) }
 
 func (t copyTopology) CountBootstrapBytes(peer *peerpb.Peer, size int) {
 	t.node.countBootstrapBytes(peer, size)

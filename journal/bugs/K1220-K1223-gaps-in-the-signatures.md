@@ -18,7 +18,7 @@ A second tester found what these fixes had left:
 |---|---|---|
 | K1330 | A read at an earlier cursor fetched an overwritten value without a hash from a replica, since only current values were counted | Fixed: each fetch checks its own values. The test of K1221 has that case |
 | K1332 | `admin upgrade` succeeded when the replica that lacked the upgrade expired during its wait | Fixed: it waits for every node that it has seen. A node that stops at that moment causes status 6, and a repeat succeeds |
-| K1331 | A joiner stays incomplete behind a region's only relay that forges values | Not changed, and the manual was corrected. It shows no forged value, and the relay could withhold them too. An honest source with a damaged disk sends wrong values as well |
+| K1331 | A joiner stays incomplete behind a region's only relay that forges values | [Fixed](K1331-joiner-keeps-a-source-of-forged-values.md): it leaves that source, and copies from voters |
 
 It also read that a source could delay a snapshot, whose hash a voter had waived, until after the upgrade. The joiner now asks again after the last chunk (`replica.TestSnapshotThatOutlastsTheUpgradeNeedsAHash`).
 Before the upgrade and without a live voter, a joiner installs no snapshot, which 0.4.0 did. Neither serves reads then.

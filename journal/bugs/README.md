@@ -661,3 +661,4 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1265](K1265-whole-edits-exceed-the-receipt-window.md): with `disable_compression`, a replica's own edits put it over 15 s behind (fixed in part)
 - [K1249 and K1250](K1249-K1250-former-entry-and-endpoint-advice.md): the entry of an earlier certificate stays after a stop, and `verify` takes an expired member for none
 - [K1281](K1281-disk-full-of-garbage-stays-full.md): a very small disk that is full of garbage stays full (open)
+- [K1331](K1331-joiner-keeps-a-source-of-forged-values.md): a joiner stays incomplete behind a relay that forges values

@@ -71,6 +71,11 @@ var signatureMutations = []mutation{
 		"replica.TestSourceOfAForgedSnapshotIsNotOfferedAgain",
 	},
 	{
+		"signatures: keep copying from a source of forged values",
+		[]edit{{"replica/snapshot/partition_copy.go", "c.reportForgery(assignment.Peer, err)", ""}},
+		"replica.TestCopyLeavesASourceOfForgedValues",
+	},
+	{
 		"signatures: let an earlier answer waive a snapshot's hash",
 		[]edit{{"replica/proofs.go", "case voter == nil:", "case c.precedesSignatures.Load():\n\tcase voter == nil:"}},
 		"replica.TestEarlierAnswerOfAVoterWaivesNoSnapshotHash",

@@ -180,6 +180,7 @@ type singleSource struct {
 
 func (s singleSource) ListCopySources() []*peerpb.Peer              { return []*peerpb.Peer{s.peer} }
 func (s singleSource) ListFetchSources() []*peerpb.Peer             { return s.ListCopySources() }
+func (singleSource) RecordForgery(_ *peerpb.Peer, err error)        { requireSuccess(err) }
 func (s singleSource) CountBootstrapBytes(_ *peerpb.Peer, size int) { s.copiedBytes.Add(int64(size)) }
 
 func (s singleSource) ProbePeer(context.Context, *peerpb.Peer, *peerpb.ProbeRequest) *peerpb.NodeStatus {

@@ -43,6 +43,7 @@ type unimplementedServer struct {
 
 func (s singleSource) ListCopySources() []*peerpb.Peer     { return []*peerpb.Peer{s.peer} }
 func (s singleSource) ListFetchSources() []*peerpb.Peer    { return s.ListCopySources() }
+func (singleSource) RecordForgery(*peerpb.Peer, error)     {}
 func (singleSource) CountBootstrapBytes(*peerpb.Peer, int) {}
 
 func (s singleSource) ProbePeer(context.Context, *peerpb.Peer, *peerpb.ProbeRequest) *peerpb.NodeStatus {

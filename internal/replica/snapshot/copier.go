@@ -38,6 +38,8 @@ type Topology interface {
 	ListFetchSources() []*peerpb.Peer
 	// ProbePeer returns nil if the peer does not answer, or belongs to another cluster.
 	ProbePeer(ctx context.Context, peer *peerpb.Peer, request *peerpb.ProbeRequest) *peerpb.NodeStatus
+	// RecordForgery receives the store.ErrValueMismatch for a value that peer was asked to verify before sending it.
+	RecordForgery(peer *peerpb.Peer, err error)
 	// CountBootstrapBytes records that size bytes came from peer.
 	CountBootstrapBytes(peer *peerpb.Peer, size int)
 }
@@ -222,6 +224,14 @@ func (c *Copier) runWorker(ctx context.Context, missing *store.MissingValues) {
 			c.options.Logger.Warn("a value copy failed and will resume", "source", assignment.Peer.Name, "error", rpc.DescribeError(err))
 		}
 		c.updateState(func() { c.schedule.FinishPartition(assignment, outcome, c.options.Clock.GetElapsed()) })
+	}
+}
+
+// reportForgery takes the result of a request without SkipsVerification. A source omits a value that fails its own
+// verification, so damage on its disk causes no mismatch. Before format version 5, a dictionary that this node lacks can.
+func (c *Copier) reportForgery(source *peerpb.Peer, err error) {
+	if errors.Is(err, store.ErrValueMismatch) && c.options.Store.GetHead().HasSecureHashes() {
+		c.options.Topology.RecordForgery(source, err)
 	}
 }
 

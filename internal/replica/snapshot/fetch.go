@@ -67,6 +67,7 @@ func (c *Copier) FetchValues(ctx context.Context, references []store.ValueRef) e
 			}
 			return nil
 		})
+		c.reportForgery(peer, err)
 		references = append(absent, references...)
 		if len(references) == 0 || ctx.Err() != nil {
 			break

@@ -42,6 +42,7 @@ func (c *Copier) copyPartition(ctx context.Context, assignment Assignment, missi
 	if errors.Is(err, store.ErrValueMismatch) {
 		p.skipsVerification = false // The source then finds its corrupt value, and repairs it.
 		err = p.copyValues(ctx, missing.GetRefsInto(references, assignment.Partition.Start, assignment.Partition.End))
+		c.reportForgery(assignment.Peer, err)
 	}
 	if err == nil && p.lacksValues.Load() {
 		return errSourceLacks
