@@ -2,11 +2,18 @@ package test
 
 import (
 	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
@@ -49,4 +56,78 @@ func TestTraefikSettingsDoNotSkipTheCheckOfRouters(t *testing.T) {
 			})
 		})
 	}
+}
+
+// startUDPEchoServer returns the server's address.
+func startUDPEchoServer(t *testing.T) string {
+	server, err := net.ListenPacket("udp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { server.Close() })
+	go func() {
+		buffer := make([]byte, 16)
+		for size, peer, err := server.ReadFrom(buffer); err == nil; size, peer, err = server.ReadFrom(buffer) {
+			_, _ = server.WriteTo(buffer[:size], peer)
+		}
+	}()
+	return server.LocalAddr().String()
+}
+
+// K1383.
+func TestTraefikStopsForwardingAfterTheDeletionOfAUDPRouter(t *testing.T) {
+	c := startSecuredCluster(t)
+	addresses := map[string]string{"dns": testnode.ReserveAddress(t), "ntp": testnode.ReserveAddress(t)}
+	c.startTraefik("entryPoints:\n", fmt.Sprintf("entryPoints:\n  dns: {address: %s/udp}\n  ntp: {address: %s/udp}\n", addresses["dns"], addresses["ntp"]))
+	isForwarded := func(name string, timeout time.Duration) bool {
+		connection, err := net.Dial("udp", addresses[name])
+		require.NoError(t, err)
+		t.Cleanup(func() { connection.Close() }) // Another client with the same port would continue its session.
+		require.NoError(t, connection.SetDeadline(time.Now().Add(timeout)))
+		_, err = io.WriteString(connection, name)
+		require.NoError(t, err)
+		_, err = connection.Read(make([]byte, 16))
+		return err == nil
+	}
+	for name := range addresses {
+		c.runScript(exitSuccess, fmt.Sprintf("tidemark put %s%[2]s.yml 'udp: {routers: {%[2]s: {entryPoints: [%[2]s], service: %[2]s}}, "+
+			"services: {%[2]s: {loadBalancer: {servers: [{address: %[3]s}]}}}}'", traefikPrefix, name, startUDPEchoServer(t)))
+	}
+	c.waitUntilConfirmed()
+	for _, name := range []string{"dns", "ntp"} {
+		require.True(t, isForwarded(name, progressTimeout), name)
+		c.runScript(exitSuccess, "tidemark "+revokeInTraefik(name)+" --wait-fleet")
+		require.False(t, isForwarded(name, time.Second), name)
+	}
+}
+
+// K1383. The reload command's own UDP router has no entry point here.
+func TestTraefikWithoutAUDPEntryPointConfirmsAUDPService(t *testing.T) {
+	c := startSecuredCluster(t)
+	c.startTraefik()
+	c.writeConfirmed(client.NewPut(traefikPrefix+"dns.yml", []byte("udp: {services: {dns: {loadBalancer: {servers: [{address: '127.0.0.1:53'}]}}}}")))
+}
+
+// K1382.
+func TestTraefikClosesTheConnectionsOfADeletedTCPRouter(t *testing.T) {
+	c := startSecuredCluster(t)
+	traefik := c.startTraefik()
+	backend := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) }))
+	t.Cleanup(backend.Close)
+	c.runScript(exitSuccess, "tidemark put "+traefikPrefix+"db.yml 'tcp: {routers: {db: {rule: HostSNI(`*`), entryPoints: [web], service: db}}, "+
+		"services: {db: {loadBalancer: {servers: [{address: "+backend.Listener.Addr().String()+"}]}}}}'")
+	c.waitUntilConfirmed()
+	httpClient := &http.Client{Transport: new(http.Transport), Timeout: progressTimeout} // It reuses one connection.
+	t.Cleanup(httpClient.CloseIdleConnections)
+	isForwarded := func() bool {
+		response, err := httpClient.Get(traefik.web.url)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		return response.StatusCode == http.StatusNoContent
+	}
+	require.True(t, isForwarded())
+	c.runScript(exitSuccess, "tidemark "+revokeInTraefik("db")+" --wait-fleet")
+	var err error
+	if isForwarded() {
+		err = errors.New("the open connection reaches the backend")
+	}
+	knownbug.ExpectFailure(t, "K1382", err, "reaches the backend")
 }

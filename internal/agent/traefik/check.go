@@ -63,7 +63,7 @@ func CheckFiles(directory string) error {
 		filePath = strings.TrimPrefix(filePath, directory)
 		document, err := decodeFile(strings.ToLower(filepath.Ext(filePath)), content)
 		if err == nil {
-			err = checkRoots(document, directory)
+			err = cmp.Or(checkRoots(document, directory), checkNames(document))
 		}
 		if err != nil {
 			return fmt.Errorf("%.100q %w", filePath, err)
@@ -131,6 +131,38 @@ func checkRoots(document any, directory string) error {
 			}
 		case !slices.Contains(rootNames, root) && !strings.HasPrefix(root, "x-"):
 			return fmt.Errorf("has the top-level name %.40q, which Traefik ignores; expected http, tcp, udp, tls or x-NAME", name)
+		}
+	}
+	return nil
+}
+
+// checkNames returns an error if Traefik would take two sections or objects of document for one.
+func checkNames(document any) error {
+	roots := getFields(document)
+	for root, kinds := range roots {
+		if !slices.Contains(rootNames, strings.ToLower(root)) {
+			continue
+		}
+		for kind, named := range getFields(kinds) {
+			if err := cmp.Or(checkLetterCase(roots, root), checkLetterCase(getFields(kinds), kind)); err != nil {
+				return err
+			}
+			mixed, _ := named.(map[any]any)
+			for name := range mixed {
+				if _, isText := name.(string); !isText {
+					return fmt.Errorf("has the name %v in %s.%.40s, which Traefik replaces by its type; put it in quotes", name, root, kind)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// checkLetterCase returns an error if fields has name in another letter case too.
+func checkLetterCase(fields map[string]any, name string) error {
+	for other := range fields {
+		if other != name && strings.EqualFold(other, name) {
+			return fmt.Errorf("has both %.40q and %.40q, and Traefik skips one", min(name, other), max(name, other))
 		}
 	}
 	return nil
@@ -309,6 +341,9 @@ func checkReferences(id objectID, definitions map[objectID]definition) error {
 	for _, field := range slices.Sorted(maps.Keys(fields)) {
 		kind := map[string]string{"service": "services", "middlewares": "middlewares"}[strings.ToLower(field)]
 		for _, reference := range listElements(fields[field]) {
+			if kind != "" && len(getFields(reference)) > 0 {
+				return fmt.Errorf("%.60s in %.60q has a mapping in %s, which Traefik ignores", id, definitions[id].filePath, field)
+			}
 			name, isText := reference.(string)
 			target := objectID{id.root, kind, strings.TrimSuffix(name, "@file")}
 			if _, exists := definitions[target]; kind != "" && isText && !exists && !strings.ContainsAny(target.name, "@,") {
@@ -325,8 +360,9 @@ func checkServers(id objectID, service definition) error {
 		return nil
 	}
 	for _, server := range listElements(getField(getField(service.value, "loadBalancer"), "servers")) {
-		if address := getField(server, "address"); address != nil {
-			if _, _, err := net.SplitHostPort(fmt.Sprint(address)); err != nil {
+		if len(getFields(server)) > 0 {
+			address, _ := getField(server, "address").(string)
+			if _, _, err := net.SplitHostPort(address); err != nil {
 				return fmt.Errorf("%.60s in %.60q has an invalid server: %.100w", id, service.filePath, err)
 			}
 		}
