@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -233,8 +234,10 @@ func (t *PositionTable) ListAgents() *peerpb.FleetAgents {
 	}
 	agents := &peerpb.FleetAgents{StateCounts: map[string]uint64{}}
 	for _, row := range rows[AgentLagging] {
-		if group, _ := row.getGroup(); group.IsLagging && (agents.OldestPendingIndex == 0 || group.Index < agents.OldestPendingIndex) {
-			agents.OldestPendingIndex = group.Index + 1
+		group, _ := row.getGroup()
+		index := cmp.Or(group.Index, row.seenIndex) // An agent that has activated nothing would hide every stalled one.
+		if group.IsLagging && (agents.OldestPendingIndex == 0 || index < agents.OldestPendingIndex) {
+			agents.OldestPendingIndex = index + 1
 		}
 	}
 	for index, selected := range rows {

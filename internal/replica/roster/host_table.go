@@ -43,6 +43,8 @@ type agentRow struct {
 	host *host
 	// addedVersion is the version of the cluster state in which this node first saw a row with the key, or the row that it has replaced under another owner.
 	version, addedVersion uint64
+	// seenIndex is that of the head at which this node first saw this version of the row.
+	seenIndex uint64
 }
 
 // host holds the rows that name one process.
@@ -74,7 +76,7 @@ func (t *PositionTable) getHosts() *hostTable {
 	changedKeys := rows.ListChangedKeys(table.rows)
 	removedVersions := table.collectRemovedVersions(rows, changedKeys)
 	for _, key := range changedKeys {
-		row := &agentRow{AgentEntry: peerpb.DecodeAgentEntry(rows.GetValue(key)), key: key, version: rows.GetVersion(key), addedVersion: state.GetVersion()}
+		row := &agentRow{AgentEntry: peerpb.DecodeAgentEntry(rows.GetValue(key)), key: key, version: rows.GetVersion(key), addedVersion: state.GetVersion(), seenIndex: t.head.Index}
 		previous := table.agents[key]
 		if previous != nil {
 			row.addedVersion = previous.addedVersion

@@ -427,3 +427,31 @@ func TestOldestPendingIndexStaysWhileAnAgentIsStalled(t *testing.T) {
 	c.requireResult("a/1", "complete")
 	require.Zero(t, c.getTable().ListAgents().OldestPendingIndex)
 }
+
+// K1390.
+func TestStartingAgentIsPendingSinceItsRegistration(t *testing.T) {
+	c := newTestCluster(t)
+	host := c.addHost()
+	stalled := host.startAgent("stalled", "a/")
+	c.putKey("a/1")
+	c.requireResult("a/1", "waiting, stalled lagging")
+	stalledIndex := c.getTable().ListAgents().OldestPendingIndex
+
+	starting := host.openStream(testOwner, newRegistration("starting", 2, 1), "a/")
+	c.settle()
+	c.requireResult("a/1", "waiting, stalled lagging, starting lagging")
+	require.Equal(t, stalledIndex, c.getTable().ListAgents().OldestPendingIndex)
+
+	stalled.activateHead()
+	c.requireResult("a/1", "waiting, starting lagging")
+	startingIndex := c.getTable().ListAgents().OldestPendingIndex
+	require.Greater(t, startingIndex, stalledIndex)
+	c.putKey("a/1")
+	stalled.activateHead()
+	c.requireResult("a/1", "waiting, starting lagging")
+	require.Equal(t, startingIndex, c.getTable().ListAgents().OldestPendingIndex)
+
+	starting.activateHead()
+	stalled.activateHead()
+	c.requireResult("a/1", "complete")
+}
