@@ -7,10 +7,14 @@
 **Cause.** A name selected the silent rows of both kinds, although the runbook names a running node only to remove its earlier entry.
 
 **Fix.** While a node with the name runs, an administrator's removal takes no agent, unless it has `--silent-for`. If nothing else is silent, the refusal names that flag.
-The role `remover` keeps the rule of K881: a hook knows only a name, and attests that its machine is gone.
+Nor does a `remover`'s, if that node has an earlier entry, which is the case of the runbooks.
+
+**What remains.** Without an earlier entry, as when the command is repeated, a `remover` still removes the agent.
+The request and the state then equal those of K881, in which a hook names the lost machine of an agent, and must succeed. So no rule of the cluster can decide both cases; the caller would have to say which it means.
 
 **Rejected.** A flag for the runbooks, which would leave the default unsafe. One rule for both roles, with which a running replica would again block a hook's removal of an agent.
 
-**Cost.** An administrator needs `--silent-for 3s` to remove such an agent. Whoever follows the runbook with a `remover` certificate still removes it.
+**Cost.** An administrator needs `--silent-for 3s` to remove such an agent. If a new node already runs under the name of a lost machine, one call of the hook removes only the lost node, and the lost agent fails confirmations until a second call.
 
-**Test.** `agenthost.TestRemovalByNameKeepsTheSilentAgentOfARunningNode`.
+**Tests.** `agenthost.TestRemovalByNameKeepsTheSilentAgentOfARunningNode` and `TestRemoverTakesOnlyTheEarlierEntryOfARunningNode`.
+`TestRemoverKeepsTheSilentAgentOfARunningNodeWithoutAnEarlierEntry` is expected to fail.

@@ -114,15 +114,15 @@ func (t *PositionTable) selectRows(removal Removal, now time.Duration) (rows []r
 		return nil, err
 	}
 	agentRows, runningAgentNames := t.selectAgents(removal)
-	// An administrator names a running node to remove its earlier entries, while an agent on that machine may still have consumers.
-	// The role remover names a machine that is gone.
-	keepsAgents := removal.MayRemovePlaceholders && removal.SilentForNanos == 0 && len(removal.Names) > 0
-	rows = append(rows, slices.DeleteFunc(agentRows, func(row removedRow) bool {
-		return keepsAgents && slices.Contains(runningNames, row.Name)
-	})...)
 	isBlocking := func(name string) bool {
 		return len(removal.Names) > 0 && !slices.ContainsFunc(rows, func(row removedRow) bool { return row.Name == name })
 	}
+	// An operator names a running node to remove its earlier entries, while an agent on that machine may still have consumers.
+	// If the node has none, the role remover is taken to name an agent whose machine is gone.
+	keepsAgents := removal.SilentForNanos == 0 && len(removal.Names) > 0
+	rows = append(rows, slices.DeleteFunc(agentRows, func(row removedRow) bool {
+		return keepsAgents && slices.Contains(runningNames, row.Name) && (removal.MayRemovePlaceholders || !isBlocking(row.Name))
+	})...)
 	if index := slices.IndexFunc(runningNames, isBlocking); index >= 0 {
 		return nil, fmt.Errorf("node %q is running; it leaves the roster when it is stopped "+
 			"(to remove a silent agent with that name, pass --silent-for %v)", runningNames[index], SilenceTimeout)

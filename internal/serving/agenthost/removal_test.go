@@ -1,7 +1,9 @@
 package agenthost
 
 import (
+	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/replica/roster"
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
@@ -54,22 +57,32 @@ func TestRunningAgentDoesNotBlockTheRemovalOfANodeWithItsName(t *testing.T) {
 	require.Equal(t, []clusterstate.Change{{Table: clusterstate.ExpiredMembers, Key: "edge"}}, peerpb.DecodeStateRows(plan.Update.Changes))
 }
 
-func TestRemovalByNameKeepsTheSilentAgentOfARunningNode(t *testing.T) {
+// newClusterWithASilentAgent returns a cluster in which a node and a silent agent have name.
+func newClusterWithASilentAgent(t *testing.T, name string) *testCluster {
 	c := newTestCluster(t)
-	const name = "edge"
 	c.addHost().startAgent(name, "a/").Close()
 	c.settle()
 	c.clock.Advance(time.Minute)
 	c.appendBatch()
 	c.settle()
 	c.appendBatch(clusterstate.Change{Table: clusterstate.Roster, Key: "node", Value: (&peerpb.RosterEntry{MemberId: 5, Name: name}).Encode()})
+	return c
+}
+
+// planRemovalOfRunningNode registers a process with name during the removal, which proves that it is running.
+func (c *testCluster) planRemovalOfRunningNode(name string, silentFor time.Duration, isAdministrator bool) (roster.RemovalPlan, error) {
+	liveness := c.newConfirmation("")
+	entry := &peerpb.RosterEntry{MemberId: rand.Uint64() | 1, Name: name}
+	c.appendBatch(clusterstate.Change{Table: clusterstate.Roster, Key: "node", Value: entry.Encode()})
+	request := &peerpb.RemoveMembersRequest{Names: []string{name}, SilentForNanos: int64(silentFor)}
+	return c.getTable().PlanRemoval(roster.Removal{RemoveMembersRequest: request, Liveness: liveness, MayRemovePlaceholders: isAdministrator}, 0, nil)
+}
+
+func TestRemovalByNameKeepsTheSilentAgentOfARunningNode(t *testing.T) {
+	const name = "edge"
+	c := newClusterWithASilentAgent(t, name)
 	planRemoval := func(silentFor time.Duration) (roster.RemovalPlan, error) {
-		liveness := c.newConfirmation("")
-		// A process that registers during the removal is running.
-		entry := &peerpb.RosterEntry{MemberId: rand.Uint64() | 1, Name: name}
-		c.appendBatch(clusterstate.Change{Table: clusterstate.Roster, Key: "node", Value: entry.Encode()})
-		request := &peerpb.RemoveMembersRequest{Names: []string{name}, SilentForNanos: int64(silentFor)}
-		return c.getTable().PlanRemoval(roster.Removal{RemoveMembersRequest: request, Liveness: liveness, MayRemovePlaceholders: true}, 0, nil)
+		return c.planRemovalOfRunningNode(name, silentFor, true)
 	}
 	_, err := planRemoval(0)
 	require.ErrorContains(t, err, "--silent-for")
@@ -82,4 +95,28 @@ func TestRemovalByNameKeepsTheSilentAgentOfARunningNode(t *testing.T) {
 	plan, err = planRemoval(0)
 	require.NoError(t, err)
 	require.Equal(t, []clusterstate.Change{{Table: clusterstate.ExpiredMembers, Key: "earlier"}}, peerpb.DecodeStateRows(plan.Update.Changes))
+}
+
+// K1245.
+func TestRemoverTakesOnlyTheEarlierEntryOfARunningNode(t *testing.T) {
+	const name = "edge"
+	c := newClusterWithASilentAgent(t, name)
+	c.appendBatch(clusterstate.Change{Table: clusterstate.ExpiredMembers, Key: "earlier", Value: (&peerpb.RosterEntry{MemberId: 3, Name: name}).Encode()})
+	plan, err := c.planRemovalOfRunningNode(name, 0, false)
+	require.NoError(t, err)
+	require.Equal(t, []clusterstate.Change{{Table: clusterstate.ExpiredMembers, Key: "earlier"}}, peerpb.DecodeStateRows(plan.Update.Changes))
+
+	plan, err = c.planRemovalOfRunningNode(name, roster.SilenceTimeout, false)
+	require.NoError(t, err)
+	require.Len(t, plan.Update.Changes, 2)
+}
+
+// K1245. The request equals that of a hook for the agent's machine, which must succeed (K881).
+func TestRemoverKeepsTheSilentAgentOfARunningNodeWithoutAnEarlierEntry(t *testing.T) {
+	const name = "edge"
+	plan, err := newClusterWithASilentAgent(t, name).planRemovalOfRunningNode(name, 0, false)
+	if err == nil && slices.Contains(plan.RemovedNames, name) {
+		err = errors.New("the agent is removed")
+	}
+	knownbug.ExpectFailure(t, "K1245", err, "the agent is removed")
 }
