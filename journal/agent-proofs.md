@@ -35,6 +35,7 @@ One number served as both N and the number of OPAs that a restarted agent waits 
 
 - The storage is the journal, or the data or output directory while an agent with `--allow-stale` is cut off. With neither, the next process waits for the expiry.
 - A local count that is saved before the process has read the journal's makes the next process wait for the expiry. Equal counts can be of different OPAs ([K1311 and K1314](bugs/K1310-K1314-gaps-in-the-agent-fixes.md)).
+- An output directory can be removed. A running agent then saves its count again, and a starting one waits for the expiry if the journal has any count ([K1410](bugs/K1410-removed-output-directory-loses-the-opa-count.md)).
 - One change of the count is in flight at a time, and both its old and its new value must suffice. Otherwise a delayed decrease could follow the bundle.
 - Each revision names its expiry time. An OPA that returns with an expired bundle may not have been counted, so it stands in for none.
 - `--opa-count N` takes a missing OPA out of the count early, and only while the agent has seen no more than N.

@@ -3,7 +3,6 @@
 package agent
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,7 +76,7 @@ func Run(ctx context.Context, settings Settings, logger *slog.Logger) (err error
 			return err != nil
 		},
 	}
-	if err := loadOPACount(&opaOptions, cmp.Or(settings.DataDirectory, settings.OutputDirectory), logger); err != nil {
+	if err := loadOPACount(&opaOptions, &settings, logger); err != nil {
 		return err
 	}
 	a.opa = opa.NewServer(opaOptions)

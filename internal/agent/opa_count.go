@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -16,8 +17,9 @@ import (
 // opaCountFileName holds the number of OPAs while the journal lacks it.
 const opaCountFileName = "agent-opa-count"
 
-// loadOPACount sets LocalCount and SaveLocalCount of options, unless directory is "".
-func loadOPACount(options *opa.Options, directory string, logger *slog.Logger) error {
+// loadOPACount sets the fields of options for the local count, if settings has a directory.
+func loadOPACount(options *opa.Options, settings *Settings, logger *slog.Logger) error {
+	directory := cmp.Or(settings.DataDirectory, settings.OutputDirectory)
 	if directory == "" {
 		return nil
 	}
@@ -29,6 +31,12 @@ func loadOPACount(options *opa.Options, directory string, logger *slog.Logger) e
 		}
 		hasFailed = err != nil
 		return err
+	}
+	if options.AllowStale && settings.DataDirectory == "" { // The agent's identity outlasts its output directory, but not its data directory.
+		options.IsLocalCountLost = func() bool {
+			_, err := os.Stat(path)
+			return err != nil
+		}
 	}
 	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -65,16 +65,23 @@ func (m *machine) mayServeNewOPA(now time.Time) bool {
 	return m.isInJournal(required) || m.allowStale && (!m.hasLocalCount || m.localCount.coversCount(required))
 }
 
+func (o Options) isLocalCountLost() bool { return o.IsLocalCountLost != nil && o.IsLocalCountLost() }
+
 // saveLocalCount keeps the required count on the local disk for as long as the journal lacks it.
-func (m *machine) saveLocalCount(save func(count int) error, now time.Time) (isChanged bool) {
+func (m *machine) saveLocalCount(options Options, now time.Time) (isChanged bool) {
 	required := m.getCountToSave(now)
 	if m.isInJournal(required) || !m.allowStale && m.localCount == (opaCount{}) {
 		required = opaCount{}
 	}
-	if !m.hasLocalCount || required == m.localCount {
+	isLost := options.isLocalCountLost()
+	if isLost {
+		m.localCount = opaCount{}
+	}
+	// A lost count is replaced by 0 only once this process knows whether it must wait for the expiry.
+	if !m.hasLocalCount || required == m.localCount && (!isLost || !m.hasJournalCount) {
 		return false
 	}
-	if save(required.encodeCount()) != nil { // The file has either count.
+	if options.SaveLocalCount(required.encodeCount()) != nil { // The file has either count.
 		m.localCount = opaCount{min(m.localCount.expected, required.expected), min(m.localCount.holders, required.holders)}
 		return false
 	}

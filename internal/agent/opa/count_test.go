@@ -207,3 +207,69 @@ func TestRestoreForgetsNoOPA(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "K1211", err, "confirmed without the OPA")
 }
+
+// K1410.
+func TestRunningAgentSavesALostCountAgain(t *testing.T) {
+	h := newHost()
+	h.allowStale, h.isCutOff = true, true
+	h.startOPA(t)
+	h.removeOutputDirectory()
+	h.reportActivation()
+	h.restartAgent(-1)
+	h.isCutOff = false
+	h.saveWrite()
+	require.False(t, h.isConfirmed())
+}
+
+// K1410.
+func TestAgentThatStartsWithoutItsCountWaitsForTheExpiry(t *testing.T) {
+	h := newHost()
+	first := h.startOPA(t)
+	h.allowStale, h.isCutOff = true, true
+	h.startOPA(t)
+	h.removeOutputDirectory()
+	h.isCutOff = false
+	for range 2 {
+		h.restartAgent(-1)
+		h.saveWrite()
+		reconnectOPA(t, first)
+		require.False(t, h.isConfirmed())
+	}
+	h.advanceTime(testValidity + time.Second)
+	require.True(t, h.isConfirmed())
+
+	h.reportActivation()
+	h.saveWrite()
+	first.catchUp(t)
+	h.restartAgent(-1)
+	reconnectOPA(t, first)
+	require.True(t, h.isConfirmed(), "the next process finds a count")
+}
+
+// K1410. The start is equal to the agent's first, which must not delay confirmations.
+func TestRemovalOfTheOutputDirectoryOfAStoppedAgentForgetsNoFirstOPA(t *testing.T) {
+	h := newHost()
+	h.allowStale, h.isCutOff = true, true
+	h.startOPA(t)
+	h.removeOutputDirectory()
+	h.restartAgent(-1)
+	h.isCutOff = false
+	h.saveWrite()
+	var err error
+	if h.isConfirmed() {
+		err = errors.New("the write is confirmed without the OPA")
+	}
+	knownbug.ExpectFailure(t, "K1410", err, "confirmed without the OPA")
+}
+
+// K1380. An agent of 0.4.0 takes the journal's count for the number of OPAs.
+func TestEarlierReleaseCanReadTheCountAfterARestartOfOPA(t *testing.T) {
+	h := newHost()
+	h.startOPA(t).closeConnection()
+	h.startOPA(t)
+	var err error
+	if h.reportActivation(); h.journalCount > 2 {
+		err = errors.New("the count exceeds the 2 OPAs that have run")
+	}
+	knownbug.ExpectFailure(t, "K1380", err, "exceeds")
+}

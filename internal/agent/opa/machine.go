@@ -51,6 +51,8 @@ type machine struct {
 	// localCount is what the local disk has, if hasLocalCount is true.
 	localCount    opaCount
 	hasLocalCount bool
+	// wasLocalCountLost is true if an earlier process may have saved a count that this one has not found.
+	wasLocalCountLost bool
 
 	current      *delivery.Snapshot
 	lastSequence uint64
@@ -88,6 +90,7 @@ type report struct {
 func newMachine(options Options, runID uint64, now time.Time) *machine {
 	m := &machine{validity: options.Validity, allowStale: options.AllowStale, localCount: decodeCount(options.LocalCount), hasLocalCount: options.SaveLocalCount != nil}
 	m.consumerSet = consumerSet{runID: runID, fixedCount: options.FixedCount, startTime: now, inheritedValidUntil: now.Add(options.Validity).Round(0)}
+	m.wasLocalCountLost = options.isLocalCountLost()
 	m.expectedCount = max(options.FixedCount, 0)
 	m.inheritConsumers(m.localCount)
 	return m
@@ -97,6 +100,9 @@ func (m *machine) setSnapshot(snapshot *delivery.Snapshot, encodedCount int) {
 	registeredCount := decodeCount(encodedCount)
 	isFirstCount := !m.hasJournalCount && (snapshot.IsRegistered || encodedCount != 0) // The count can arrive before the records reach the registration.
 	m.hasJournalCount = m.hasJournalCount || isFirstCount
+	if isFirstCount && encodedCount != 0 && m.wasLocalCountLost { // A first start has no count in the journal.
+		m.inheritConsumers(opaCount{holders: maxConsumerCount})
+	}
 	if isFirstCount || !m.maxReportedCount.coversCount(registeredCount) {
 		m.inheritConsumers(registeredCount)
 		m.reportedCount, m.maxReportedCount = registeredCount, m.maxReportedCount.mergeCount(registeredCount)

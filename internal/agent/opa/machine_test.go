@@ -27,6 +27,9 @@ type host struct {
 	lastConnectionID, runCount uint64
 	// isCutOff keeps the journal from saving a count.
 	isCutOff bool
+	// isSavedCountLost is true from removeOutputDirectory until saveCount.
+	isSavedCountLost bool
+	options          Options
 }
 
 func newHost() *host {
@@ -37,15 +40,20 @@ func newHost() *host {
 
 func (h *host) restartAgent(fixedCount int) {
 	h.runCount++
-	options := Options{Validity: testValidity, FixedCount: fixedCount, AllowStale: !h.snapshot.IsRegistered, LocalCount: h.savedCount, SaveLocalCount: h.saveCount}
-	h.machine = newMachine(options, h.runCount, h.now)
+	h.options = Options{
+		Validity: testValidity, FixedCount: fixedCount, AllowStale: !h.snapshot.IsRegistered,
+		LocalCount: h.savedCount, SaveLocalCount: h.saveCount, IsLocalCountLost: func() bool { return h.isSavedCountLost },
+	}
+	h.machine = newMachine(h.options, h.runCount, h.now)
 	h.advanceTime(0)
 }
 
 func (h *host) saveCount(count int) error {
-	h.savedCount = count
+	h.savedCount, h.isSavedCountLost = count, false
 	return nil
 }
+
+func (h *host) removeOutputDirectory() { h.savedCount, h.isSavedCountLost = 0, true }
 
 // advanceTime also renews the mirror's lease.
 func (h *host) advanceTime(duration time.Duration) {
@@ -61,7 +69,7 @@ func (h *host) saveWrite() {
 
 func (h *host) reportActivation() client.Activation {
 	activation := h.takeActivation(h.now)
-	h.saveLocalCount(h.saveCount, h.now)
+	h.saveLocalCount(h.options, h.now)
 	if !h.isCutOff {
 		h.journalCount = activation.ConsumerCount
 	}

@@ -47,6 +47,8 @@ type Options struct {
 	// SaveLocalCount durably stores the next process's LocalCount. If it is nil, AllowStale delays the first acknowledgement by Validity.
 	SaveLocalCount func(count int) error
 	LocalCount     int
+	// IsLocalCountLost, unless nil, reports whether the storage lacks the latest count, or has never had one.
+	IsLocalCountLost func() bool
 	// IsReadRefused reports whether the agent refuses local reads.
 	IsReadRefused func() bool
 	// Changed is notified when the result of TakeActivation may have changed.
@@ -103,7 +105,7 @@ func (s *Server) TakeActivation() client.Activation {
 	defer s.mutex.Unlock()
 	now := time.Now()
 	activation := s.machine.takeActivation(now)
-	if s.machine.saveLocalCount(s.options.SaveLocalCount, now) {
+	if s.machine.saveLocalCount(s.options, now) {
 		s.pollsChanged.Broadcast()
 	}
 	return activation
