@@ -2,6 +2,8 @@ package test
 
 import (
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -48,4 +50,65 @@ func TestAgentIsReadyUntilStalenessBoundsCoverAllItsPrefixes(t *testing.T) {
 	require.Contains(t, body, "max-staleness")
 	status, _ = wider.sendRequest(http.MethodGet, "/readyz", "")
 	require.Equal(t, http.StatusOK, status)
+}
+
+// K1310.
+func TestConfirmationsSucceedAfterTheUpgradeStepThatAddsADataDirectory(t *testing.T) {
+	c := startSecuredCluster(t)
+	agent := c.startAgent("sidecar", "--prefix", "policy/", "--allow-stale", "--opa-validity", "3s")
+	c.waitUntilConfirmed()
+	agent.stopProcess(syscall.SIGKILL) // Its entry stays, as after SIGTERM if it has served an OPA.
+	agent.arguments = append(agent.arguments, "--data-dir", t.TempDir())
+	agent.startProcess().waitUntilReady()
+	c.requireUnconfirmed("put policy/key 1", "sidecar")
+	for _, commandLine := range listInlineCommands(t, "../CHANGELOG.md", "- An agent with `--allow-stale`, `--http-listen`.*(\n  .*)*", "sidecar") {
+		c.runScript(exitSuccess, "for attempt in $(seq 10); do tidemark "+commandLine+" && exit; sleep 1; done; exit 1") // It is refused until the entry is silent.
+	}
+	require.Contains(t, c.runScript(exitSuccess, "tidemark put policy/key 2 --wait-fleet"), "1 of 1 agents")
+}
+
+// K1410.
+func TestRemovalOfTheOutputDirectoryForgetsNoOPA(t *testing.T) {
+	for name, isAgentDown := range map[string]bool{"while the agent runs": false, "while the agent is down": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startSecuredCluster(t)
+			directory := filepath.Join(t.TempDir(), "files")
+			agent := c.startAgent("sidecar", "--prefix", opaPrefix, "--allow-stale", "--output-dir", directory, "--opa-validity", "10m")
+			var healthy opaProcess
+			if isAgentDown {
+				healthy = startOPA(t, agent.url)
+				healthy.waitUntilReady()
+				testnode.WaitUntil(t, "the journal counts the OPA", func() bool {
+					count, _ := os.ReadFile(filepath.Join(directory, "agent-opa-count"))
+					return string(count) == "0"
+				})
+			}
+			c.allowUsers("alice")
+
+			for _, host := range c.listHosts() {
+				host.stopNode()
+			}
+			paused := startOPA(t, agent.url)
+			paused.waitUntilReady()
+			paused.sendSignal(syscall.SIGSTOP)
+			if isAgentDown {
+				agent.stopProcess(syscall.SIGKILL)
+			}
+			require.NoError(t, os.Rename(directory, directory+".removed"))
+			if !isAgentDown {
+				testnode.WaitUntil(t, "the agent has saved its count again", func() bool {
+					_, err := os.Stat(filepath.Join(directory, "agent-opa-count"))
+					return err == nil
+				})
+				agent.stopProcess(syscall.SIGKILL)
+			}
+			c.startHosts(c.listHosts()...)
+			agent.startProcess().waitUntilReady()
+			if isAgentDown {
+				c.runScript(exitSuccess, "tidemark put "+opaPrefix+"users/bob/role 1")
+				testnode.WaitUntil(t, "the first OPA has returned", func() bool { return healthy.getDecision("bob") == "allow" })
+			}
+			c.requireUnconfirmed(revokeInOPA("alice"), "sidecar", "an OPA is not connected")
+		})
+	}
 }

@@ -71,3 +71,29 @@ scrape_configs: [{job_name: tidemark, static_configs: [{targets: [%q, %q]}]}]
 		})
 	}
 }
+
+// K1258: a restored cluster denies Prometheus until its permissions are approved, although it has a writer.
+func TestVotersThatDenyPrometheusAreNotTakenForALostWriter(t *testing.T) {
+	t.Parallel()
+	testnode.FindProgram(t, "prometheus")
+	denyingServer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) }))
+	t.Cleanup(denyingServer.Close)
+	for expectedAlertName, address := range map[string]string{
+		"TidemarkNoVoterScraped": denyingServer.Listener.Addr().String(),
+		"TidemarkNoWriter":       startMetricsServer(t, func(int64) string { return "tidemark_voter_is_writer 0\n" }),
+	} {
+		t.Run(expectedAlertName, func(t *testing.T) {
+			t.Parallel()
+			prometheus := startPrometheusProgram(t, fmt.Sprintf(`
+global: {scrape_interval: 1s}
+scrape_configs: [{job_name: tidemark, static_configs: [{targets: [%q]}]}]
+`, address))
+			waitForSuccess(t, func() error { return prometheus.checkQuery("up") })
+			for _, alertName := range []string{"TidemarkNoWriter", "TidemarkNoVoterScraped"} {
+				series, err := prometheus.listSeries(readAlertQuery(t, alertName))
+				require.NoError(t, err)
+				require.Equal(t, alertName == expectedAlertName, len(series) > 0, alertName)
+			}
+		})
+	}
+}

@@ -1,7 +1,10 @@
 package test
 
 import (
+	"net/http"
+	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +15,7 @@ import (
 	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/dev/devcluster"
 	"github.com/dosmark/tidemark/internal/dev/topology"
+	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 
 // These tests follow the runbooks of docs/operations.md under load.
@@ -99,4 +103,49 @@ func (s *scenario) startReplacementVoter(oldName, region string) devcluster.Node
 	settings.Name, settings.DataDirectory = slot.Name, filepath.Join(s.t.TempDir(), "data")
 	s.startUnsupervisedVoter(settings)
 	return devcluster.NodeSpec{Name: slot.Name, Region: region, Address: slot.Address}
+}
+
+// listInlineCommands returns the arguments of each fleet command in the part of a page that partPattern matches. memberName replaces NAME.
+func listInlineCommands(t *testing.T, pagePath, partPattern, memberName string) (commandLines []string) {
+	page, err := os.ReadFile(pagePath)
+	require.NoError(t, err)
+	part := regexp.MustCompile(partPattern).FindString(string(page))
+	require.NotEmpty(t, part, "%s has no match of %s", pagePath, partPattern)
+	for _, match := range regexp.MustCompile("`(?:tidemark )?(fleet [^`]*)`").FindAllStringSubmatch(part, -1) {
+		commandLines = append(commandLines, strings.ReplaceAll(match[1], "NAME", memberName))
+	}
+	return commandLines
+}
+
+// K1256.
+func TestConfirmationsSucceedAfterTheRunbooksThatEraseAVoter(t *testing.T) {
+	const erased = "eu-west-voter-1"
+	for name, runbook := range map[string]struct {
+		partPattern    string
+		killsAllVoters bool
+	}{
+		"Lost majority": {`\| All voters can run again.*`, true},
+		"Diverged node": {`(?s)### Diverged node\n.*?\n#`, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startCluster(t, devcluster.Options{})
+			s.runFleetCommand(exitSuccess, "put a allow --wait-fleet")
+			s.injectAction(devcluster.ActionWipe, erased)
+			if runbook.killsAllVoters {
+				s.injectAction(devcluster.ActionStart, s.injectAction(devcluster.ActionKill, s.listVoters(erased)...)...)
+			}
+			settings, err := config.LoadVoter(s.cluster.GetConfigPath(erased))
+			require.NoError(t, err)
+			// Like a reboot, another path keeps the voter from removing its earlier entry itself.
+			settings.DataDirectory = filepath.Join(t.TempDir(), "data")
+			s.startUnsupervisedVoter(settings)
+			s.waitForAdmission(s.getNode(erased))
+			s.waitUntilServing(s.listNodes(erased)...)
+			testnode.WaitUntil(t, "the erased voter is ready", func() bool { return s.callHTTP(erased, "/readyz?strict", "") == http.StatusOK })
+			for _, commandLine := range listInlineCommands(t, "../docs/operations.md", runbook.partPattern, erased) {
+				s.runFleetCommand(exitSuccess, commandLine)
+			}
+			require.Equal(t, 12, s.runFleetCommand(exitSuccess, "put a deny --wait-fleet").ConfirmedCount)
+		})
+	}
 }

@@ -12,4 +12,5 @@
 
 **Cost.** One field in `FleetAgents`. Whoever routes alerts by name must add the two new ones.
 
-**Tests.** `agenthost.TestOldestPendingIndexStaysWhileAnAgentIsStalled` covers the metric. CI evaluates the rules, but only the reviewer's scripts make these two fire. K1256 changes only the manual.
+**Tests.** `agenthost.TestOldestPendingIndexStaysWhileAnAgentIsStalled` covers the metric. `test.TestVotersThatDenyPrometheusAreNotTakenForALostWriter` evaluates the rules of K1258 in Prometheus.
+`test.TestConfirmationsSucceedAfterTheRunbooksThatEraseAVoter` runs the `fleet` commands that it finds in the two runbooks of K1256. Both tests fail with the earlier text.

@@ -42,5 +42,7 @@ A sum of both counts would have needed another field in the file, since a local 
 
 **How it showed.** The changelog advised `--data-dir` for an agent with `--allow-stale`. That changes its identity, and the former entry failed every confirmation.
 
-**Fix.** The step now includes the removal of that entry. The program is unchanged, so only the reviewer's script, with that removal, checks it.
+**Fix.** The step now includes the removal of that entry.
 An empty data directory does not adopt the derived identity: two agents with equal host names and addresses, which only their directories tell apart, would then share one entry.
+
+**Test.** `test.TestConfirmationsSucceedAfterTheUpgradeStepThatAddsADataDirectory` runs the `fleet` commands of that step, and fails with the earlier text.

@@ -30,7 +30,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K26](K026-upgrade-grants-foreign-seed-host-names.md): an upgrade commits no grants, a replica joins a foreign cluster, and a renewal drops host names
 - [K27](K027-refused-value-in-hash.md): a refused entry's hash reveals a weak refused value
 - [K28](K028-revocation-escapes-withdrawal.md): revoking a large lease deletes keys after their grant was withdrawn
-- [K29](K029-replica-key-forges-batches-and-names.md): a replica's key can forge batches and claim any client's name
+- [K29](K029-replica-key-forges-batches-and-names.md): a replica's key can forge batches and claim any client's name (fixed in part)
 - [K30](K030-one-way-partitions.md): lasting one-way partitions stop writes although a majority is connected
 - [K31](K031-second-process-stops-writes.md): with a region down, a second process under a voter's name stops writes
 - [K32](K032-moved-voter-finds-no-writer.md): a moved voter never finds a writer that replaced another
@@ -38,7 +38,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K34](K034-cold-start-waits-for-operator.md): a cold start waits for an operator in two rare states
 - [K35](K035-dead-replica-fails-confirmations.md): one killed replica makes every confirmation fail
 - [K36](K036-one-client-exhausts-memory.md): one client takes a node far past 2 GiB
-- [K37](K037-one-client-blocks-others.md): one client blocks others, or causes an election
+- [K37](K037-one-client-blocks-others.md): one client blocks others, or causes an election (fixed in part)
 - [K38](K038-impaired-networks.md): writes and joins collapse on impaired networks
 - [K39](K039-etcd-tools-fail.md): etcd's tools fail where etcd serves them
 - [K40](K040-examples-fail-as-written.md): the README's tour and the manual's examples fail as written
@@ -391,13 +391,13 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K469](K469-cold-start-deadlock-after-a-lost-removal.md): no cold start was possible after a lost removal of most of the old voters
 - [K470](K470-finish-unlocks-a-changed-copy.md): `migrate-etcd --finish` unlocks a copy that changed after its comparison
 - [K471](K471-diverged-voter-halts-a-healthy-writer.md): a diverged voter halts a healthy writer
-- [K472](K472-replica-trusts-a-reverted-clock.md): a replica is live on the word of a voter whose clock was reverted
+- [K472](K472-replica-trusts-a-reverted-clock.md): a replica is live on the word of a voter whose clock was reverted (open)
 - [K473](K473-voter-installs-snapshots-for-ever.md): a simulated voter installs one snapshot after another
 - [K480](K480-nested-client-ca-signs-for-any-role.md): a clients' CA two levels below the cluster's CA signs for any role
 - [K481](K481-workloads-share-the-empty-name.md): SPIFFE certificates with the unit `client` share the empty name
 - [K482](K482-show-and-apply-change-a-binary-prefix.md): `show` and `apply` change a prefix that is not UTF-8
 - [K483](K483-manager-displaces-the-audit-trail.md): a manager displaces the audit trail, and exhausts the limits on grants
-- [K490](K490-reverted-node-refuses-saved-write.md): a reverted node refuses a write that it has forwarded
+- [K490](K490-reverted-node-refuses-saved-write.md): a reverted node refuses a write that it has forwarded (open)
 - [K491](K491-restored-node-answers-an-earlier-call.md): a node with the generation counter answers a call from before its restore
 - [K520](K520-wait-fleet-restarts-on-an-older-node.md): the Go client restarts a confirmation on a node of the previous release
 - [K521](K521-restored-lessor-forgets-leases.md): a node that is restored with its memory forgets its later leases
@@ -459,11 +459,11 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K830, K831](K830-K831-agent-leaves-while-its-opa-enforces.md): an agent leaves the fleet while its OPA still enforces
 - [K832](K832-persisting-opa-gets-an-older-bundle.md): a persisting OPA receives an older bundle
 - [K833](K833-restarted-opa-stands-in-for-another.md): a restarted OPA confirms in the place of a paused one
-- [K834](K834-invalid-key-keeps-an-expired-file.md): one invalid key keeps the files of expired keys
-- [K835](K835-expired-file-returns-after-a-restore.md): after a restore, an agent writes the files of expired keys again
+- [K834](K834-invalid-key-keeps-an-expired-file.md): one invalid key keeps the files of expired keys (fixed in part)
+- [K835](K835-expired-file-returns-after-a-restore.md): after a restore, an agent writes the files of expired keys again (fixed in part)
 - [K836](K836-restart-deletes-the-replaced-tree.md): after a restart, an agent deletes the tree that it has just replaced
 - [K837](K837-manual-change-returns.md): a manual change of the files returns at every fourth write
-- [K838](K838-traefik-skips-a-confirmed-definition.md): Traefik skips a definition, and the change is confirmed
+- [K838](K838-traefik-skips-a-confirmed-definition.md): Traefik skips a definition, and the change is confirmed (fixed in part)
 - [K839](K839-package-system-erases-other-manifests.md): a module of `package system` keeps another bundle's removed data in force
 - [K840](K840-apply-confirms-only-its-keys.md): `apply --wait-fleet` succeeds while an earlier revocation is unenforced
 - [K841](K841-repeat-saves-a-refused-write.md): a repeat of its request ID saves a refused write
@@ -477,7 +477,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K849](K849-lag-metric-stops-rising.md): `tidemark_replication_lag_seconds` stops rising
 - [K850](K850-delta-bundles-allow-a-banned-user.md): with `--opa-deltas`, OPA allows a banned user
 - [K851](K851-search-forgets-a-reverted-copy.md): the exhaustive search fails its durability check after a revert
-- [K852](K852-apply-follows-a-linked-directory.md): `diff` and `apply` follow a link that replaces the directory
+- [K852](K852-apply-follows-a-linked-directory.md): `diff` and `apply` follow a link that replaces the directory (fixed in part)
 - [K853](K853-client-ca-escapes-trust-domain.md): a clients' CA whose trust domain does not parse signs for every client
 - [K854](K854-revoked-key-exhausts-memory.md): a revoked replica's or remover's key kills any voter
 - [K855](K855-schema-validation-exhausts-memory.md): concurrent puts that violate a schema exhaust a voter's memory
@@ -555,7 +555,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K940](K940-top-level-null-vanishes.md): a top-level `null` vanishes from every second bundle
 - [K941](K941-last-bundle-after-a-withdrawal.md): an agent gives its last bundle to new callers after a withdrawal
 - [K942](K942-refused-registration-is-silent.md): an agent with `--allow-stale` logs nothing when its registration is refused
-- [K943](K943-local-process-acknowledges-for-opa.md): a local process can acknowledge for a paused OPA
+- [K943](K943-local-process-acknowledges-for-opa.md): a local process can acknowledge for a paused OPA (open)
 - [K944](K944-percent-sign-in-a-module-key.md): OPA rejects every bundle once a module's key has a percent sign
 - [K945](K945-old-replica-replaces-restored-files.md): a replica from before a restore can replace an agent's newer files
 - [K946](K946-full-disk-blocks-the-files-for-good.md): after its disk has been full once, an agent never delivers files again
@@ -578,8 +578,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K979](K979-partial-import-is-called-refused.md): `import` exits with 3, "changed nothing", after it has saved most of a file
 - [K980](K980-deleted-progress-finishes-a-migration.md): `migrate-etcd` reports a finished migration when its progress key is deleted
 - [K981](K981-revert-passes-a-restored-key.md): `revert --cursor` is not refused when a later write has restored one of its keys
-- [K982](K982-earlier-replica-registers-after-the-upgrade.md): a replica of 0.3.0 that starts after `admin upgrade` fails every confirmation
-- [K1008](K1008-clone-hides-its-original.md): a copy of a node hides its running original from confirmations
+- [K982](K982-earlier-replica-registers-after-the-upgrade.md): a replica of 0.3.0 that starts after `admin upgrade` fails every confirmation (fixed in part)
+- [K1008](K1008-clone-hides-its-original.md): a copy of a node hides its running original from confirmations (fixed in part)
 - [K1009](K1009-upgrade-ignores-expired-nodes.md): `admin upgrade` succeeds beside an expired node that may run an earlier release
 - [K998](K998-step-beside-pauses-is-refused.md): a step to the peak is refused if a node pauses meanwhile
 - [K999](K999-slow-relay-prolongs-an-overload.md): one slow relay paces every region's ordinary writes
@@ -600,12 +600,12 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1021](K1021-traefik-skips-a-confirmed-certificate.md): certificates that Traefik skips are confirmed
 - [K1019](K1019-relay-stays-on-a-slow-voter.md): a relay with a backlog stays on a voter whose path has become slow
 - [K1023, K1025](K1023-K1025-delta-files-fill-the-disk.md): delta files fill a disk for good, and voters erase their history to make room for them
-- [K1024](K1024-replay-costs-more-than-a-snapshot.md): on a narrow link, a replica replays 40 times the bytes of a snapshot
+- [K1024](K1024-replay-costs-more-than-a-snapshot.md): on a narrow link, a replica replays 40 times the bytes of a snapshot (open)
 - [K1026](K1026-joiner-outlasts-the-retention.md): under edits, a joiner whose copy outlasts the retention never completes (fixed in part)
 - [K1073](K1073-slow-voter-fills-its-disk.md): a voter whose compaction falls behind fills its disk, and does not recover (in part; see K1281)
 - [K1046](K1046-cut-off-migration-prints-no-lag.md): `migrate-etcd` prints a lag of 0 while its node is cut off
-- [K1049](K1049-upgrade-ignores-evicted-nodes.md): with `max-staleness`, `admin upgrade` succeeds beside a silent node of an earlier release
-- [K1063](K1063-saved-apply-is-refused-by-another-release.md): in a rolling upgrade, a saved `apply` is reported as refused
+- [K1049](K1049-upgrade-ignores-evicted-nodes.md): with `max-staleness`, `admin upgrade` succeeds beside a silent node of an earlier release (fixed in part)
+- [K1063](K1063-saved-apply-is-refused-by-another-release.md): in a rolling upgrade, a saved `apply` is reported as refused (fixed in part)
 - [K1064](K1064-traefik-check-misreads-lists.md): the check of Traefik's certificates reads lists and stores differently from Traefik
 - [K1065](K1065-ignored-keys-refuse-every-apply.md): ignored keys refuse every `apply`, and no flag helps
 - [K1067, K1068](K1067-K1068-invalid-key-keeps-an-old-ttl.md): beside an invalid key, a file keeps the former TTL of its key
@@ -648,7 +648,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1291](K1291-cluster-state-is-exported-before-its-refusal.md): `GetClusterState` exports the state before it refuses
 - [K1220 to K1223, K1330 to K1332](K1220-K1223-gaps-in-the-signatures.md): forged data around `admin upgrade`, a joiner that keeps a forging source, and slow hashes of snapshots
 - [K1292](K1292-late-replicas-stay-in-the-tree.md): several late replicas delay a healthy one (open)
-- [K1245](K1245-removal-of-a-running-node-takes-its-agent.md): `fleet remove` for a running node takes a stopped agent with its name
+- [K1245](K1245-removal-of-a-running-node-takes-its-agent.md): `fleet remove` for a running node takes a stopped agent with its name (fixed in part)
 - [K1246, K1247 and K1257](K1246-K1247-reload-of-the-voter-file.md): the reload of a voter's file omits the preferred region, and can block the exit
 - [K1248](K1248-moved-files-leave-an-entry.md): files that move after a stop of the whole cluster leave entries (open)
 - [K1255, K1256 and K1258](K1255-K1258-gaps-in-alerts-and-runbooks.md): no alert for a stalled OPA, a misleading page after a restore, and a missing step in a runbook
@@ -662,3 +662,9 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1249 and K1250](K1249-K1250-former-entry-and-endpoint-advice.md): the entry of an earlier certificate stays after a stop, and `verify` takes an expired member for none
 - [K1281](K1281-disk-full-of-garbage-stays-full.md): a very small disk that is full of garbage stays full (open)
 - [K1331](K1331-joiner-keeps-a-source-of-forged-values.md): a joiner stays incomplete behind a relay that forges values
+- [K1380](K1380-earlier-agent-misreads-the-opa-count.md): an agent that goes back to 0.4.0 expects 1,000 OPAs (open)
+- [K1381](K1381-traefik-merges-numeric-names.md): Traefik merges routers with numeric names, and the change is confirmed
+- [K1382](K1382-traefik-keeps-open-connections.md): Traefik's open connections outlast a confirmed revocation (open)
+- [K1383](K1383-traefik-keeps-a-deleted-udp-router.md): Traefik keeps forwarding for a deleted UDP router
+- [K1390](K1390-starting-agent-hides-a-stalled-one.md): a starting agent hides a stalled one from `TidemarkAgentStalled`
+- [K1410](K1410-removed-output-directory-loses-the-opa-count.md): the removal of an output directory makes an agent forget an OPA (fixed in part)
