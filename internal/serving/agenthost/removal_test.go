@@ -57,41 +57,42 @@ func TestRunningAgentDoesNotBlockTheRemovalOfANodeWithItsName(t *testing.T) {
 	require.Equal(t, []clusterstate.Change{{Table: clusterstate.ExpiredMembers, Key: "edge"}}, peerpb.DecodeStateRows(plan.Update.Changes))
 }
 
-// newClusterWithASilentAgent returns a cluster in which a node and a silent agent have name.
-func newClusterWithASilentAgent(t *testing.T, name string) *testCluster {
+const sharedName = "edge"
+
+// newClusterWithASilentAgent returns a cluster in which a node and a silent agent have sharedName.
+func newClusterWithASilentAgent(t *testing.T) *testCluster {
 	c := newTestCluster(t)
-	c.addHost().startAgent(name, "a/").Close()
+	c.addHost().startAgent(sharedName, "a/").Close()
 	c.settle()
 	c.clock.Advance(time.Minute)
 	c.appendBatch()
 	c.settle()
-	c.appendBatch(clusterstate.Change{Table: clusterstate.Roster, Key: "node", Value: (&peerpb.RosterEntry{MemberId: 5, Name: name}).Encode()})
+	c.appendBatch(clusterstate.Change{Table: clusterstate.Roster, Key: "node", Value: (&peerpb.RosterEntry{MemberId: 5, Name: sharedName}).Encode()})
 	return c
 }
 
-// planRemovalOfRunningNode registers a process with name during the removal, which proves that it is running.
-func (c *testCluster) planRemovalOfRunningNode(name string, silentFor time.Duration, isAdministrator bool) (roster.RemovalPlan, error) {
+// planRemovalOfRunningNode registers a process with sharedName during the removal, which proves that it is running.
+func (c *testCluster) planRemovalOfRunningNode(silentFor time.Duration, isAdministrator bool) (roster.RemovalPlan, error) {
 	liveness := c.newConfirmation("")
-	entry := &peerpb.RosterEntry{MemberId: rand.Uint64() | 1, Name: name}
+	entry := &peerpb.RosterEntry{MemberId: rand.Uint64() | 1, Name: sharedName}
 	c.appendBatch(clusterstate.Change{Table: clusterstate.Roster, Key: "node", Value: entry.Encode()})
-	request := &peerpb.RemoveMembersRequest{Names: []string{name}, SilentForNanos: int64(silentFor)}
+	request := &peerpb.RemoveMembersRequest{Names: []string{sharedName}, SilentForNanos: int64(silentFor)}
 	return c.getTable().PlanRemoval(roster.Removal{RemoveMembersRequest: request, Liveness: liveness, MayRemovePlaceholders: isAdministrator}, 0, nil)
 }
 
 func TestRemovalByNameKeepsTheSilentAgentOfARunningNode(t *testing.T) {
-	const name = "edge"
-	c := newClusterWithASilentAgent(t, name)
+	c := newClusterWithASilentAgent(t)
 	planRemoval := func(silentFor time.Duration) (roster.RemovalPlan, error) {
-		return c.planRemovalOfRunningNode(name, silentFor, true)
+		return c.planRemovalOfRunningNode(silentFor, true)
 	}
 	_, err := planRemoval(0)
 	require.ErrorContains(t, err, "--silent-for")
 
 	plan, err := planRemoval(roster.SilenceTimeout)
 	require.NoError(t, err)
-	require.Equal(t, []string{name}, plan.RemovedNames)
+	require.Equal(t, []string{sharedName}, plan.RemovedNames)
 
-	c.appendBatch(clusterstate.Change{Table: clusterstate.ExpiredMembers, Key: "earlier", Value: (&peerpb.RosterEntry{MemberId: 3, Name: name}).Encode()})
+	c.appendBatch(clusterstate.Change{Table: clusterstate.ExpiredMembers, Key: "earlier", Value: (&peerpb.RosterEntry{MemberId: 3, Name: sharedName}).Encode()})
 	plan, err = planRemoval(0)
 	require.NoError(t, err)
 	require.Equal(t, []clusterstate.Change{{Table: clusterstate.ExpiredMembers, Key: "earlier"}}, peerpb.DecodeStateRows(plan.Update.Changes))
@@ -99,23 +100,21 @@ func TestRemovalByNameKeepsTheSilentAgentOfARunningNode(t *testing.T) {
 
 // K1245.
 func TestRemoverTakesOnlyTheEarlierEntryOfARunningNode(t *testing.T) {
-	const name = "edge"
-	c := newClusterWithASilentAgent(t, name)
-	c.appendBatch(clusterstate.Change{Table: clusterstate.ExpiredMembers, Key: "earlier", Value: (&peerpb.RosterEntry{MemberId: 3, Name: name}).Encode()})
-	plan, err := c.planRemovalOfRunningNode(name, 0, false)
+	c := newClusterWithASilentAgent(t)
+	c.appendBatch(clusterstate.Change{Table: clusterstate.ExpiredMembers, Key: "earlier", Value: (&peerpb.RosterEntry{MemberId: 3, Name: sharedName}).Encode()})
+	plan, err := c.planRemovalOfRunningNode(0, false)
 	require.NoError(t, err)
 	require.Equal(t, []clusterstate.Change{{Table: clusterstate.ExpiredMembers, Key: "earlier"}}, peerpb.DecodeStateRows(plan.Update.Changes))
 
-	plan, err = c.planRemovalOfRunningNode(name, roster.SilenceTimeout, false)
+	plan, err = c.planRemovalOfRunningNode(roster.SilenceTimeout, false)
 	require.NoError(t, err)
 	require.Len(t, plan.Update.Changes, 2)
 }
 
 // K1245. The request equals that of a hook for the agent's machine, which must succeed (K881).
 func TestRemoverKeepsTheSilentAgentOfARunningNodeWithoutAnEarlierEntry(t *testing.T) {
-	const name = "edge"
-	plan, err := newClusterWithASilentAgent(t, name).planRemovalOfRunningNode(name, 0, false)
-	if err == nil && slices.Contains(plan.RemovedNames, name) {
+	plan, err := newClusterWithASilentAgent(t).planRemovalOfRunningNode(0, false)
+	if err == nil && slices.Contains(plan.RemovedNames, sharedName) {
 		err = errors.New("the agent is removed")
 	}
 	knownbug.ExpectFailure(t, "K1245", err, "the agent is removed")
