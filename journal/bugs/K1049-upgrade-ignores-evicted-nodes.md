@@ -11,6 +11,7 @@ The writer removes the row when a member with that name and address returns, and
 
 **Cost.** There are about 256 rows at most, and each change of them has an audit entry. `fleet remove` does not remove them, because the role `remover` may not change settings.
 A writer of 0.4.0 leaves no row, so a node that was fenced before the voters' upgrade is covered only by the attestation.
+No fix exists for that case: the state equals that of a cluster which never had the node, so only a command that always refuses would cover it.
 
 **Test.** `roster.TestSilentMemberWithABoundStaysKnownBeforeAnUpgrade` and `cli.TestFencedNodeOfAnEarlierReleaseRefusesTheUpgrade`. On real processes, a paused replica of 0.4.0 refused the upgrade until it returned on the new release.
 `roster.TestMemberThatAnEarlierWriterHasFencedStaysKnown` is expected to fail. It imitates the eviction by 0.4.0, after which the state has no trace of the member.

@@ -27,7 +27,9 @@ If the first copy takes longer, such a key lacks its file until then, as it woul
 **Fourth fix (K1350).** A reviewer kept an expired file under plain `relatime`: a cut-off agent restarted again within those 10 s, after a read. The agent's pruning of the retired trees changes the file's link count, after which a read replaces a past access time.
 An agent that finds an overdue file now copies the deadline to its modification time, and resets that if the key has a new TTL. `files.TestOverdueFileKeepsItsDeadlineAfterARead` shows it.
 
-**What remains.** A read erases the deadline under `strictatime`, and under `relatime` from a day after it. A file system with coarse times loses the fraction. Such a file stays as before.
-A deadline that is stored apart from the access time, as in an extended attribute, would fix this, and has not been tried.
+**Fifth fix.** A read erases the access time under `strictatime`, and under `relatime` from a day after it. The agent now also stores the deadline in the extended attribute `user.tidemark.deadline`, and reads it if the times have none.
+That costs about eight system calls for each written file with a TTL. The agent makes the file writable meanwhile; if it is killed just then, the next process takes the key for a permanent one until its first view.
 
-**Tests.** `test.TestRestartedAgentWritesNoNewFileOfASuspendedKey`, `delivery.TestRestoreNeitherReturnsAnEndedKeyNorExtendsATTL` and `delivery.TestConsumersRetainTheirValueOfASuspendedKeyUntilItsDeadline`. `files.TestFileThatHasExpiredBeforeTheStartEndsWithoutASnapshot` shows the third fix. The last step of `files.TestRestartedAgentReadsTheDeadlineOfAFile` is expected to fail.
+**What remains.** A file system without extended attributes, such as a tmpfs before Linux 6.6, still has only the access time. A separate file of deadlines would cover it, but each switch would have to write and sync it, and a name in the tree could collide with a key.
+
+**Tests.** `test.TestRestartedAgentWritesNoNewFileOfASuspendedKey`, `delivery.TestRestoreNeitherReturnsAnEndedKeyNorExtendsATTL` and `delivery.TestConsumersRetainTheirValueOfASuspendedKeyUntilItsDeadline`. `files.TestFileThatHasExpiredBeforeTheStartEndsWithoutASnapshot` shows the third fix, and `files.TestDeadlineOfAFileOutlastsARead` the fifth. The last step of `files.TestRestartedAgentReadsTheDeadlineOfAFile` is expected to fail.

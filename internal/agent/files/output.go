@@ -91,7 +91,7 @@ func (o *Output) HasFiles() bool { return o.hasFiles.Load() }
 func (o *Output) HasInheritedFiles() bool { return o.hasInheritedFiles }
 
 // ReadRecord returns the current tree's file of key with version 0, or nil if it has no readable one.
-// TTLDeadline is 0 if a read has replaced it before Open.
+// TTLDeadline is 0 if a read has replaced it before Open, and the file has no extended attribute.
 func (o *Output) ReadRecord(key string) *recordset.Record {
 	filePath := filepath.Join(o.options.Directory, currentName, key)
 	info, err := os.Lstat(filePath)

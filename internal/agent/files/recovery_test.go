@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/agent/delivery"
@@ -233,11 +234,31 @@ func TestRestartedAgentReadsTheDeadlineOfAFile(t *testing.T) {
 	require.NoError(t, checkDeadline(-time.Hour))
 
 	require.NoError(t, d.root.Chtimes("current/ban", time.Now().Add(-time.Minute).Truncate(time.Second), time.Time{})) // As after a read with strictatime.
+	require.NoError(t, d.root.Chmod("current/ban", fileMode))
+	_ = unix.Removexattr(filepath.Join(d.path, "current/ban"), deadlineAttributeName) // As on a file system without extended attributes.
+	require.NoError(t, d.root.Chmod("current/ban", temporaryFileMode))
 	var err error
 	if (&Output{options: Options{Directory: d.path}}).ReadRecord("ban").TTLDeadline == 0 {
 		err = errors.New("a read has erased the deadline")
 	}
 	knownbug.ExpectFailure(t, "K835", err, "erased the deadline")
+}
+
+// K835.
+func TestDeadlineOfAFileOutlastsARead(t *testing.T) {
+	directoryPath := t.TempDir()
+	if err := unix.Setxattr(directoryPath, deadlineAttributeName, nil, 0); errors.Is(err, unix.ENOTSUP) {
+		t.Skip("the file system has no extended attributes")
+	}
+	d := openTestDirectory(t, directoryPath)
+	for _, deadline := range []int64{time.Now().Add(time.Hour).UnixMilli(), 0, time.Now().Add(-time.Hour).UnixMilli()} {
+		require.NoError(t, d.switchTree(newBanSnapshot(deadline)))
+		require.NoError(t, d.root.Chtimes("current/ban", time.Now().Add(-time.Minute).Truncate(time.Second), time.Time{})) // As after a read with strictatime.
+		records, err := readRecords(d.root, d.currentPath)
+		require.NoError(t, err)
+		require.True(t, records.GetRecord("ban").HasLease)
+		require.Equal(t, deadline, records.GetRecord("ban").TTLDeadline)
+	}
 }
 
 // K835.

@@ -4,14 +4,18 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/dosmark/tidemark/internal/agent/delivery"
 	"github.com/dosmark/tidemark/internal/mirror/recordset"
@@ -27,6 +31,8 @@ const (
 	ownerWriteMode    = 0o200
 	// deadlineMark is added to that end, which is in whole milliseconds. It tells a past deadline from the time of a read.
 	deadlineMark = 835_357 * time.Nanosecond
+	// deadlineAttributeName is the extended attribute that also holds that end, in decimal milliseconds. No read replaces it.
+	deadlineAttributeName = "user.tidemark.deadline"
 )
 
 // fileStamp identifies the file that this process has written for a version of a key. The trees share that file through hard links.
@@ -150,6 +156,9 @@ func (u *treeUpdate) addFile(record *recordset.Record, filePath, existingPath st
 			writeTime = time.Now()
 		}
 		_ = u.root.Chtimes(filePath, encodeDeadline(record.TTLDeadline), writeTime) // Without it, the next process takes any deletion for the end of the TTL.
+		if err := saveDeadlineAttribute(u.root, filePath, record.TTLDeadline); err != nil {
+			return err
+		}
 	}
 	info, err := u.root.Lstat(filePath)
 	if err == nil {
@@ -178,6 +187,37 @@ func hasDeadlineMark(fileTime time.Time) bool {
 	return time.Duration(fileTime.Nanosecond())%time.Millisecond == deadlineMark
 }
 
+// readDeadlineAttribute returns 0 if file has no valid attribute.
+func readDeadlineAttribute(file *os.File) (ttlDeadline int64, isSupported bool) {
+	var value [20]byte
+	size, err := unix.Fgetxattr(int(file.Fd()), deadlineAttributeName, value[:])
+	if err == nil {
+		ttlDeadline, _ = strconv.ParseInt(string(value[:size]), 10, 64)
+	}
+	return ttlDeadline, !errors.Is(err, unix.ENOTSUP)
+}
+
+// saveDeadlineAttribute leaves the file without the attribute if the file system cannot store it.
+func saveDeadlineAttribute(root *os.Root, filePath string, ttlDeadline int64) error {
+	file, err := root.Open(filePath)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if savedDeadline, isSupported := readDeadlineAttribute(file); err != nil || !isSupported || savedDeadline == ttlDeadline {
+		return err
+	}
+	isWritable := file.Chmod(info.Mode()|ownerWriteMode) == nil // An attribute needs write permission.
+	if unix.Fsetxattr(int(file.Fd()), deadlineAttributeName, strconv.AppendInt(nil, ttlDeadline, 10), 0) != nil {
+		_ = unix.Fremovexattr(int(file.Fd()), deadlineAttributeName) // It may be that of an earlier version.
+	}
+	if isWritable {
+		err = file.Chmod(info.Mode())
+	}
+	return err
+}
+
 // markOverdueFile copies a past deadline to the modification time. Under relatime, the next read replaces an access time that precedes the last change of a link.
 func markOverdueFile(root *os.Root, treePath string, record *recordset.Record) {
 	_ = root.Chtimes(path.Join(treePath, record.Key), time.Time{}, encodeDeadline(record.TTLDeadline)) // Only a process that follows within overdueFileDelay needs it.
@@ -196,6 +236,20 @@ func newFileRecord(key string, info fs.FileInfo) *recordset.Record {
 	return record
 }
 
+// readFileContent sets the value of record, and its TTLDeadline if a read has replaced the access time.
+func readFileContent(root *os.Root, filePath string, record *recordset.Record) error {
+	file, err := root.Open(filePath)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if record.HasLease && record.TTLDeadline == 0 {
+		record.TTLDeadline, _ = readDeadlineAttribute(file)
+	}
+	record.Value, err = io.ReadAll(file)
+	return err
+}
+
 // readRecords returns the files of a tree that an earlier process has written, with version 0.
 func readRecords(root *os.Root, treePath string) (*recordset.Set, error) {
 	builder := recordset.NewBuilder(recordset.Set{})
@@ -208,7 +262,7 @@ func readRecords(root *os.Root, treePath string) (*recordset.Set, error) {
 				err = readDirectory(entryPath)
 			} else if info.Mode().IsRegular() {
 				record := newFileRecord(strings.TrimPrefix(entryPath, treePath+"/"), info)
-				record.Value, err = root.ReadFile(entryPath)
+				err = readFileContent(root, entryPath, record)
 				builder.PutRecord(record)
 			}
 		}
