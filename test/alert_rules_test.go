@@ -80,7 +80,7 @@ func TestVotersThatDenyPrometheusAreNotTakenForALostWriter(t *testing.T) {
 	t.Cleanup(denyingServer.Close)
 	for expectedAlertName, address := range map[string]string{
 		"TidemarkNoVoterScraped": denyingServer.Listener.Addr().String(),
-		"TidemarkNoWriter":       startMetricsServer(t, func(int64) string { return "tidemark_voter_is_writer 0\n" }),
+		"TidemarkNoWriter":       startMetricsServer(t, func(int64) string { return "tidemark_live 0\ntidemark_voter_is_writer 0\n" }),
 	} {
 		t.Run(expectedAlertName, func(t *testing.T) {
 			t.Parallel()
@@ -94,6 +94,30 @@ scrape_configs: [{job_name: tidemark, static_configs: [{targets: [%q]}]}]
 				require.NoError(t, err)
 				require.Equal(t, alertName == expectedAlertName, len(series) > 0, alertName)
 			}
+		})
+	}
+}
+
+// K1391.
+func TestAlertsNeedNoScrapeOfTheWriter(t *testing.T) {
+	t.Parallel()
+	testnode.FindProgram(t, "prometheus")
+	followerAddress := startMetricsServer(t, func(int64) string {
+		return "tidemark_live 1\ntidemark_voter_is_writer 0\ntidemark_fleet_region_blocking_members{member_region=\"east\"} 1\n"
+	})
+	replicaAddress := startMetricsServer(t, func(int64) string { return "tidemark_live 0\n" })
+	prometheus := startPrometheusProgram(t, fmt.Sprintf(`
+global: {scrape_interval: 1s}
+scrape_configs: [{job_name: tidemark, static_configs: [{targets: [%q, %q]}]}]
+`, followerAddress, replicaAddress))
+	for _, address := range []string{followerAddress, replicaAddress} {
+		waitForSuccess(t, func() error { return prometheus.checkQuery(fmt.Sprintf("tidemark_live{instance=%q}", address)) })
+	}
+	for alertName, expectedCount := range map[string]int{"TidemarkNoWriter": 0, "TidemarkNodeStale": 1, "TidemarkFleetMemberSilent": 1} {
+		t.Run(alertName, func(t *testing.T) {
+			series, err := prometheus.listSeries(readAlertQuery(t, alertName))
+			require.NoError(t, err)
+			require.Len(t, series, expectedCount)
 		})
 	}
 }

@@ -4,11 +4,12 @@ groups:
   - name: tidemark
     rules:
       - alert: TidemarkNoWriter
-        expr: max(tidemark_voter_is_writer) == 0
+        # Any live voter proves that there is a writer, which Prometheus may not scrape.
+        expr: max(tidemark_live and on (instance) tidemark_voter_is_writer) == 0
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: No voter is a live writer, so writes are refused and every node is stale.
+          summary: No voter hears a writer, so writes are refused and every node is stale.
           runbook: Lost majority
       - alert: TidemarkNoVoterScraped
         expr: absent(tidemark_voter_is_writer)
@@ -29,17 +30,17 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "Every restart of {{ $labels.instance }} counts as a reboot. `tidemark status` gives the reason."
+          summary: "The next restart of {{ $labels.instance }} counts as a reboot. `tidemark status` gives the reason."
           runbook: Restart a voter
       - alert: TidemarkNodeStale
-        expr: tidemark_live == 0 and on () tidemark_voter_is_writer == 1
+        expr: tidemark_live == 0 and on () (tidemark_live == 1 and on (instance) tidemark_voter_is_writer)
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} is not receiving changes. `tidemark status` gives the reason."
       # The next four rules ignore stale voters, whose rosters are out of date.
       - alert: TidemarkFleetMemberSilent
-        expr: min by (member_region) (tidemark_fleet_region_blocking_members and ignoring (member_region) tidemark_live == 1) > 0 and on () tidemark_voter_is_writer == 1
+        expr: min by (member_region) (tidemark_fleet_region_blocking_members and ignoring (member_region) tidemark_live == 1) > 0
         for: 1m
         labels: {severity: page}
         annotations:

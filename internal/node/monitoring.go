@@ -24,7 +24,7 @@ func (n *Node) registerMonitoring(mux *http.ServeMux) {
 		readiness = monitoring.RequireHistory(readiness, n.checkHistoryCopies)
 		readiness = monitoring.RequireAllVoters(readiness, n.voter.ListUnreadyVoters)
 		sources.ListMembers, sources.GetArchive = n.roster.ListMembers, n.archive.GetStats
-		sources.ListAgents, sources.LacksResumeFile = n.roster.ListAgents, n.voter.CheckResumeFile() != nil
+		sources.ListAgents, sources.CheckResumeFile = n.roster.ListAgents, n.voter.CheckResumeFile
 		sources.GetMissingVoters, sources.GetFlow = n.voter.ListMissingVoters, n.voter.GetFlowStatus
 	}
 	if n.credentials != nil {

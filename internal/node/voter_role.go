@@ -52,7 +52,7 @@ type VoterRole interface {
 	ListMissingVoters() []string
 	ListUnreadyVoters() []string
 	ListConfigurationWarnings() []string
-	// CheckResumeFile returns an error if the voter could not open a resume file in Environment.ResumeDirectory.
+	// CheckResumeFile returns an error if the voter could not open a resume file in Environment.ResumeDirectory, or has lost it.
 	CheckResumeFile() error
 	HasUnsavedSlot(name string) bool
 	MayBeJoining(name string) bool

@@ -143,6 +143,16 @@ func (f *ResumeFile) checkGeneration() error {
 	return nil
 }
 
+// CheckPath returns an error if the next process would not find this file. It is safe for concurrent use.
+func (f *ResumeFile) CheckPath() error {
+	named, namedErr := os.Lstat(f.file.Name())
+	opened, openedErr := f.file.Stat()
+	if openedErr == nil && (namedErr != nil || !os.SameFile(named, opened)) {
+		return fmt.Errorf("the next restart of this voter counts as a reboot, because its resume file %s was deleted or replaced", f.file.Name())
+	}
+	return nil
+}
+
 // Close releases the lock, and leaves the record for the next process.
 func (f *ResumeFile) Close() error {
 	return errors.Join(vfs.CloseLockedFile(f.file), f.vmClock.Close())

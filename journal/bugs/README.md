@@ -667,4 +667,5 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1382](K1382-traefik-keeps-open-connections.md): Traefik's open connections outlast a confirmed revocation (open)
 - [K1383](K1383-traefik-keeps-a-deleted-udp-router.md): Traefik keeps forwarding for a deleted UDP router
 - [K1390](K1390-starting-agent-hides-a-stalled-one.md): a starting agent hides a stalled one from `TidemarkAgentStalled`
+- [K1391 and K1392](K1391-K1392-alerts-miss-the-writer-and-a-deleted-file.md): alerts that need the writer's metrics, and no warning for a deleted resume file
 - [K1410](K1410-removed-output-directory-loses-the-opa-count.md): the removal of an output directory makes an agent forget an OPA (fixed in part)

@@ -27,8 +27,8 @@ type Sources struct {
 	ListMembers      func() *peerpb.ListMembersResponse
 	ListAgents       func() *peerpb.FleetAgents
 	GetMissingVoters func() []string
-	// LacksResumeFile is true for a voter whose every restart counts as a reboot.
-	LacksResumeFile bool
+	// CheckResumeFile returns an error if a voter's next restart counts as a reboot.
+	CheckResumeFile func() error
 	// GetSecurity is nil without TLS.
 	GetSecurity func() Security
 }
@@ -72,7 +72,7 @@ func (s Sources) Collect(metrics chan<- prometheus.Metric) {
 		isWriter := status.IsAdmitted && !status.IsStale() && status.Membership != nil && status.Membership.GetWriter().Name == status.Name
 		output.addFlag("voter_is_writer", "1 if this voter is the writer and is live.", isWriter)
 		output.addFlag("voter_admitted", "1 if this voter counts toward the quorum.", status.IsAdmitted)
-		output.addFlag("voter_lacks_resume_file", "1 if every restart of this voter counts as a reboot, because it cannot use /dev/shm.", s.LacksResumeFile)
+		output.addFlag("voter_lacks_resume_file", "1 if the next restart of this voter counts as a reboot, because it has no file in /dev/shm.", s.CheckResumeFile() != nil)
 		output.addGauge("voters_missing", "Voters that are down or not admitted, as this voter sees them.", float64(len(s.GetMissingVoters())))
 	}
 	if s.GetSecurity != nil {

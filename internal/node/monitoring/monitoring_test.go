@@ -79,6 +79,7 @@ func TestMetricsCoverTheManual(t *testing.T) {
 			return &peerpb.ListMembersResponse{Members: []*peerpb.FleetMember{{Entry: &peerpb.RosterEntry{Region: "east"}}}}
 		},
 		ListAgents:       func() *peerpb.FleetAgents { return &peerpb.FleetAgents{StateCounts: map[string]uint64{"live": 0}} },
+		CheckResumeFile:  func() error { return nil },
 		GetMissingVoters: func() []string { return []string{"a", "b"} },
 		GetSecurity:      func() Security { return Security{CertificateExpiry: time.Now()} },
 	}, func(context.Context) bool { return true }), "/metrics").Body.String()

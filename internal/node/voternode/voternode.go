@@ -28,7 +28,8 @@ func OpenVoter(settings *config.Voter, environment node.Environment) (*node.Node
 type role struct {
 	*voter.Voter
 	admin *admin.Server
-	// resumeFileError is why the voter has no resume file, or nil.
+	// resumeFile may be nil. resumeFileError is why the voter could not open it, or nil.
+	resumeFile      *voter.ResumeFile
 	resumeFileError error
 }
 
@@ -60,7 +61,7 @@ func openRole(parts node.VoterParts) (node.VoterRole, error) {
 	}
 	return role{opened, &admin.Server{
 		Store: parts.Store.Reader, Forwarder: parts.Forwarder, Voter: opened, Permissions: parts.Permissions, Network: parts.Network, Logger: parts.Logger,
-	}, resumeFileError}, nil
+	}, resumeFile, resumeFileError}, nil
 }
 
 // openResumeFile returns no file if there can be none. That costs only availability, so its error is not fatal.
@@ -81,7 +82,12 @@ func openResumeFile(parts node.VoterParts) (*voter.ResumeFile, error) {
 	return file, nil
 }
 
-func (r role) CheckResumeFile() error { return r.resumeFileError }
+func (r role) CheckResumeFile() error {
+	if r.resumeFile == nil {
+		return r.resumeFileError
+	}
+	return r.resumeFile.CheckPath()
+}
 
 func (r role) RegisterAdmin(server grpc.ServiceRegistrar) { r.admin.Register(server) }
 
