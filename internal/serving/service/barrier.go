@@ -68,9 +68,14 @@ func (s *Service) passBarrier(ctx context.Context) error {
 func (s *Service) runBarriers(ctx context.Context) {
 	for {
 		var retry <-chan time.Time
+		isFirst := !s.serving.HasPassedBarrier()
 		_ = s.passBarrier(ctx) // After a failed refresh, the next read passes its own barrier.
 		if !s.serving.HasPassedBarrier() {
 			retry = time.After(barrierRetryDelay)
+		} else if isFirst {
+			// The first barrier has waited for connections, and a probe's proof can precede the head
+			// by a heartbeat interval. A second barrier tightens the TTL clock's upper bound (K1101).
+			s.barriers.refreshRequested.Notify()
 		}
 		select {
 		case <-retry:
