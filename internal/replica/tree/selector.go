@@ -149,7 +149,9 @@ func (s *Selector) followPrimary() {
 	s.cancelReplaced()
 	s.host.InstallSnapshot(source.NodeStatus, func(err error) {
 		s.runStep(func() {
-			if s.isInstalling = false; err != nil {
+			if s.isInstalling = false; err != nil && source.isClosed {
+				s.options.Logger.Warn("the copy of the index has failed", "error", err)
+			} else if err != nil {
 				s.failLink(source, err, reattachDelay)
 			} else if !source.isClosed {
 				s.setMode(source, ModePush) // Only the source has pinned the batches after the cut.
