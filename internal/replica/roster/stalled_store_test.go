@@ -7,9 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/internal/dev/faultfs"
 	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/identity"
+	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -54,5 +56,30 @@ func TestDeregistrationThroughVotersUsesAnEarlierCertificate(t *testing.T) {
 	owner = renamed
 	saveRequest = func(context.Context, Request) (uint64, error) { return 0, ErrUnreachable }
 	member.Deregister(t.Context())
+	require.Zero(t, v.store.GetHead().State.GetRows(clusterstate.Roster).GetCount())
+}
+
+// K877: a replaced voter boots, and its registration is saved. It then learns that it is retired, which stops its forwarder before the result arrives.
+func TestRetiredVoterRemovesARegistrationThatItsStoreLacks(t *testing.T) {
+	v := startTestVoter(t, batchtest.NewJournal())
+	running, stopForwarder := context.WithCancel(t.Context())
+	defer stopForwarder()
+	options := v.newAgent(&peerpb.RosterEntry{MemberId: 3, Name: "retired", IsVoter: true}, func(ctx context.Context, request Request) (uint64, error) {
+		if running.Err() == nil {
+			_, err := v.saveRequest(ctx, request)
+			require.NoError(t, err)
+			stopForwarder()
+		}
+		return 0, running.Err()
+	}).options
+	var err error
+	options.Store, err = store.Open(store.Options{FS: faultfs.NewMemory(0), Directory: "store", Clock: &v.clock})
+	require.NoError(t, err)
+	require.NoError(t, options.Store.Apply(batchtest.NewJournal().Seal(v.store.GetHead().Membership)))
+	retired := NewAgent(options)
+
+	retired.KeepRegistered(running)
+	require.Equal(t, 1, v.store.GetHead().State.GetRows(clusterstate.Roster).GetCount())
+	retired.Deregister(running)
 	require.Zero(t, v.store.GetHead().State.GetRows(clusterstate.Roster).GetCount())
 }

@@ -40,7 +40,9 @@ func newPendingRequest(request Request, callback func(Result)) *pendingRequest {
 	}
 	plainSize := write.SizeVT()
 	request.encoded.replaceValues(write)
-	pending := &pendingRequest{Request: request, write: write, callback: callback, size: plainSize, mayBeDeferred: mayBeDeferred(request.Transaction)}
+	pending := &pendingRequest{Request: request, write: write, callback: callback, size: plainSize}
+	// The writer checks the keys of a large lease in a scan, before it revokes that lease.
+	pending.mayBeDeferred = mayBeDeferred(request.Transaction) || request.Lease.GetAction() == peerpb.LeaseAction_LEASE_ACTION_REVOKE
 	pending.encodedSize.Store(int64(write.SizeVT()))
 	return pending
 }

@@ -178,3 +178,12 @@ func TestReceiptWindowCountsEditsWholeIfTheFeedHasThemWhole(t *testing.T) {
 		require.Equal(t, dropsEncodings, session.isReceiptWindowFull)
 	}
 }
+
+// K1400: the writer defers the revocation of a large lease, and drops it if its queue of scans is full.
+func TestLeaseRevocationIsResentDespiteAReceipt(t *testing.T) {
+	cluster := newTestCluster(t)
+	session, message := cluster.startSession(1, Request{Lease: &peerpb.LeaseRequest{Action: peerpb.LeaseAction_LEASE_ACTION_REVOKE, Id: 1}})
+	session.ObserveReceipt(newReceipt(message), 1)
+	session.Tick(ResultTimeout / 2)
+	require.Len(t, session.TakeMessage(ResultTimeout/2).GetWrites(), 1)
+}
