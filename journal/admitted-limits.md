@@ -79,7 +79,7 @@ A reviewer who had written none of the arguments for L1, L3, L7, L9, W1, W3, W4,
 | P7 | Dead mirrors of over 64 prefixes delay other keys' confirmations | Open: [K1237](bugs/K1237-merged-prefixes-delay-other-keys.md) |
 | P8 | A watch at the oldest etcd revision is "compacted" | No promise breaks: it is an error that etcd clients handle, and [the manual](../docs/etcd.md) lists it ([K119](bugs/K119-current-revision-is-compacted.md)) |
 | P9 | The repeat of a refused write can be `unknown` | No promise breaks: it is never applied, and [K841](bugs/K841-repeat-saves-a-refused-write.md) made `refused` final. The writer answers so when it cannot compare the two writes ([K164](bugs/K164-reused-id-repeats-refusal.md)) |
-| P10 | Random loss gives the warning `UDP is throttled` | **Not settled.** The [false warning](newcomer-check.md) was not examined. It changes no answer |
+| P10 | Random loss gives the warning `UDP is throttled` | Fixed: [K1401](bugs/K1401-random-loss-is-called-throttling.md) |
 | P11 | Pods, the image, systemd, arm64, AWS, Grafana and a hypervisor have never run | Still true. The manual says so for [the image, arm64 and systemd](../docs/operations.md#deploy) and for [pods](../docs/kubernetes.md) |
 | P12 | Records call fixed bugs open, and the manual has superseded figures | The records of [K334](bugs/K334-late-upgrade-with-an-earlier-release.md) and [K369](bugs/K369-proxy-gets-http1.md) are corrected. [The manual](../docs/performance.md) names the commit of its figures |
 | | **Tests** | |

@@ -23,7 +23,7 @@ func (n *Node) listFallbackWarnings() (warnings []string) {
 		if path.IsUDPBlocked {
 			warnings = append(warnings, fmt.Sprintf("the path to %s uses TCP, because UDP does not pass", path.Peer))
 		} else if path.IsUDPThrottled {
-			warnings = append(warnings, fmt.Sprintf("the path to %s uses TCP, because UDP is throttled", path.Peer))
+			warnings = append(warnings, fmt.Sprintf("the path to %s uses TCP, because UDP is throttled or lossy", path.Peer))
 		}
 	}
 	return warnings

@@ -34,14 +34,8 @@ func (a *applier) SetStateObserver(observe func(*Head, []clusterstate.Change)) {
 	a.observeState = observe
 }
 
-// Apply makes the next saved batch visible, atomically, and retains its bytes.
-// It checks the cluster ID, the hash chain and the state digest first (I8);
-// after an error nothing has changed. It touches the disk only if Maintain has
-// fallen Options.MaxBacklogLength segments behind.
-func (a *applier) Apply(b batch.Batch) error { return a.ApplySigned(b, nil) }
-
-// ApplySigned is Apply for a batch whose signature the caller has verified. GetProof then returns it.
-func (a *applier) ApplySigned(b batch.Batch, signature *signing.Signature) error {
+// verifyAndApply is Store.ApplySigned without the check of the disk's reserve.
+func (a *applier) verifyAndApply(b batch.Batch, signature *signing.Signature) error {
 	b.GetValueHashes() // Most callers have computed them, in parallel with earlier batches.
 	a.applyMutex.Lock()
 	defer a.applyMutex.Unlock()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/signing"
 )
 
 // The store frees space only by writing, so a full disk would stay full. New data therefore waits for the maintenance
@@ -24,12 +25,18 @@ const (
 	maxRefusalShareSize = 128 << 20
 )
 
-// Apply is applier.Apply, which first restores the reserve if b begins a segment.
-func (s *Store) Apply(b batch.Batch) error {
+// Apply makes the next saved batch visible, atomically, and retains its bytes.
+// It checks the cluster ID, the hash chain and the state digest first (I8);
+// after an error nothing has changed. It touches the disk only if Maintain has fallen
+// Options.MaxBacklogLength segments behind, or to restore the reserve if b begins a segment.
+func (s *Store) Apply(b batch.Batch) error { return s.ApplySigned(b, nil) }
+
+// ApplySigned is Apply for a batch whose signature the caller has verified. GetProof then returns it.
+func (s *Store) ApplySigned(b batch.Batch, signature *signing.Signature) error {
 	if err := s.restoreReserve(&s.buffers.log); err != nil {
 		return err
 	}
-	return s.applier.Apply(b)
+	return s.verifyAndApply(b, signature)
 }
 
 // FillValues is filler.FillValues, which first restores the reserve if records begins a segment.

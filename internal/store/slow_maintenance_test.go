@@ -148,3 +148,21 @@ func TestStoreAcceptsExcessHistoryUntilItsDiskIsNearlyFull(t *testing.T) {
 		require.ErrorIs(t, err, expectedErr, "%d bytes are available", availableSize)
 	}
 }
+
+// K1371: the feed of a replica, or of a voter that catches up, calls ApplySigned.
+func TestSignedBatchesRespectTheReserve(t *testing.T) {
+	f := newFixture(t, newModel(1), configureDiskUse, func(options *store.Options) {
+		options.GetDiskSpace = func() (vfs.Space, error) { return vfs.Space{TotalSize: 64 << 30, AvailableSize: 100 << 20}, nil }
+		options.Retention.MinAge = time.Minute
+	})
+	journal, value := batchtest.NewJournal(), f.model.drawBytes(10_000)
+	var nextBatch batch.Batch
+	var err error
+	for applyCount := 0; applyCount < 300 && err == nil; applyCount++ {
+		nextBatch = journal.BuildBatch(batchtest.Write{Key: "key", Value: value})
+		err = f.ApplySigned(nextBatch, nil)
+	}
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	f.clock.Advance(2 * time.Minute)
+	require.NoError(t, f.ApplySigned(nextBatch, nil))
+}

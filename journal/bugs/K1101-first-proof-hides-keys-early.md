@@ -13,6 +13,10 @@ Without that exception, the allowance for drift alone made a node with one exact
 **Cost.** Those refusals last about one round trip and 100 ms longer after a failover, and now also follow a node's start, unless it has the sample of its previous process. A mirror's last until its next renewal.
 
 **Real processes.** Side by side on three busy cores, the earliest end in each of five rounds fell from 232-412 ms to 126-215 ms, for a limit of 200. Alone, the fix had 63 to 98 ms.
-A joiner had 70 to 162 ms for a limit of 150, so one round of five exceeded it: the second proof still includes the intervals of probing and sampling, which later proofs remove.
+A joiner had 70 to 162 ms for a limit of 150, so one round of five exceeded it.
 
-**Test.** `ttlclock.TestDelayedFirstProofEndsNoKeyEarly`.
+**The joiner's remainder.** A probe's proof is paired with the node's newest batch, which can be a heartbeat interval later. The first barrier is no better, since it waits for connections.
+A node now passes a second barrier right after the first, whose error is one trip to the writer. In 30 joins each, the earliest end fell from 76-152 ms to 19-28 ms. That costs one more barrier for each start.
+Waiting for more probes would not do: a second after the start, they still ended keys up to 149 ms early. The allowance for drift uses up the barrier's advantage in about 100 s, and replicas of that age had 75 to 124 ms.
+
+**Tests.** `ttlclock.TestDelayedFirstProofEndsNoKeyEarly`, `service.TestSlowFirstBarrierLeavesTheTTLClockWithinARoundTrip`.

@@ -23,5 +23,9 @@ A second tester found what these fixes had left:
 It also read that a source could delay a snapshot, whose hash a voter had waived, until after the upgrade. The joiner now asks again after the last chunk (`replica.TestSnapshotThatOutlastsTheUpgradeNeedsAHash`).
 Before the upgrade and without a live voter, a joiner installs no snapshot, which 0.4.0 did. Neither serves reads then.
 
-**Leads that nobody has run.** One voter that has trimmed a batch forces a snapshot, although another may have it. A replica's key can keep the voters' two permits for hashes busy, and so delay joins.
+**Leads that were read, but neither run nor changed.**
+
+- One voter that has trimmed a batch forces a snapshot, although another may have it. That costs an index from the region. Asking each of six voters in turn would delay the usual case, in which all have trimmed it, by seconds.
+- A replica's key can keep the voters' two permits for hashes busy, and so block joins until it is revoked. Honest joiners share that key, so a quota for each name would not help.
+
 An upgraded replica that restarts while voters of 0.4.0 have no quorum applies no batch until they have one.

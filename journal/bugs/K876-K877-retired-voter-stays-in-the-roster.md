@@ -13,4 +13,4 @@ Registering only after the admission was rejected: a voter with a failed disk is
 
 **Cost.** A removed voter's key can remove that name's entries until it is revoked. If it is revoked first, or the process is killed, the entry expires and `TidemarkFleetMemberSilent` pages.
 
-**Test.** `node.TestRunningVoterThatIsReplacedLeavesTheRoster`. K877's own trigger is a race, which only the tester's cases cover. All four cases and their controls pass.
+**Test.** `node.TestRunningVoterThatIsReplacedLeavesTheRoster`. `roster.TestRetiredVoterRemovesARegistrationThatItsStoreLacks` forces the order of K877's race. The tester's four cases and their controls pass.

@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -114,7 +115,8 @@ func Start(t testing.TB, options Options) *Instance {
 	forwarder := forward.New(forward.Options{Store: saved.Reader, Network: transport.Network{Dialer: &net.Dialer{}}, Clock: clock.System{}, Logger: logger})
 
 	node.Forwarder = forwarder
-	options.Service.Store, options.Service.Forwarder = saved.Reader, forwarder
+	barriers := &barrierCounter{Forwarder: forwarder}
+	options.Service.Store, options.Service.Forwarder = saved.Reader, barriers
 	options.Service.Liveness, options.Service.Clock = node.Liveness, cmp.Or[clock.Clock](options.Service.Clock, clock.System{})
 	options.Service.DescribeNode = func() service.NodeInfo {
 		return service.NodeInfo{Name: "test-replica", Region: "test", Address: node.Address}
@@ -135,8 +137,25 @@ func Start(t testing.TB, options Options) *Instance {
 	tasks.Go(func() { saved.Run(t.Context()) })
 	if !options.StartPaused {
 		node.WaitUntilServing(t)
+		WaitUntil(t, "the node has passed the barriers of its start", func() bool { return barriers.passedCount.Load() >= startBarrierCount })
 	}
 	return node
+}
+
+// startBarrierCount is the number of barriers that a service submits by itself. After them, only the test changes the store.
+const startBarrierCount = 2
+
+type barrierCounter struct {
+	*forward.Forwarder
+	passedCount atomic.Int64
+}
+
+func (c *barrierCounter) PassBarrier(ctx context.Context) (uint64, error) {
+	cursor, err := c.Forwarder.PassBarrier(ctx)
+	if err == nil {
+		c.passedCount.Add(1)
+	}
+	return cursor, err
 }
 
 func openArchive(t testing.TB, saved *store.Store) *archive.Archive {
