@@ -269,7 +269,10 @@ func runRevocations() {
 			})
 		}
 	}
-	time.Sleep(settings.duration)
+	if settings.injectsNodeFaults {
+		runFaults(deadline)
+	}
+	time.Sleep(deadline - getTime())
 	faults.Wait()
 	cancel()
 	observers.Wait()
