@@ -48,6 +48,7 @@ Entries describe the code of their time; [`docs/`](../docs) describes today's. [
 - [etcd responses are built by replaying the transaction locally](etcd-responses.md)
 - [Toward one event loop for each node](event-loop.md)
 - [An exhaustive search of the voters' protocol](exhaustive-search.md)
+- [The final check of every promise](final-check.md)
 - [Flaky tests](flaky-tests.md)
 - [Fleet confirmation](fleet-confirmation.md)
 - [Membership as a lease](fleet-lease.md)
