@@ -6,10 +6,12 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"os"
 	"regexp"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -120,4 +122,34 @@ scrape_configs: [{job_name: tidemark, static_configs: [{targets: [%q, %q]}]}]
 			require.Len(t, series, expectedCount)
 		})
 	}
+}
+
+// K1393: by default, Prometheus scrapes the voters up to a minute apart, and evaluates the rule up to a minute later.
+func TestAlertForAnExpiredRegionOutlastsTheDefaultIntervals(t *testing.T) {
+	t.Parallel()
+	testnode.FindProgram(t, "prometheus")
+	var expiredCount atomic.Int64
+	address := startMetricsServer(t, func(int64) string {
+		count := expiredCount.Load()
+		return fmt.Sprintf(`tidemark_live 1
+tidemark_fleet_region_members{member_region="east"} %d
+tidemark_fleet_region_expired_members{member_region="east"} %d
+`, 3-count, count)
+	})
+	prometheus := startPrometheusProgram(t, fmt.Sprintf(`
+global: {scrape_interval: 1s}
+scrape_configs: [{job_name: tidemark, static_configs: [{targets: [%q]}]}]
+`, address))
+	waitForSuccess(t, func() error { return prometheus.checkQuery("tidemark_live") })
+	expiredCount.Store(3)
+	query := readAlertQuery(t, "TidemarkFleetRegionExpired")
+	waitForSuccess(t, func() error {
+		if series, err := prometheus.listSeries(query); len(series) == 0 {
+			return errors.Join(err, errors.New("the rule has no result"))
+		}
+		return nil
+	})
+	var data struct{ Result []any }
+	require.NoError(t, prometheus.getData(fmt.Sprintf("query?query=%s&time=%d", url.QueryEscape(query), time.Now().Add(150*time.Second).Unix()), &data))
+	require.Len(t, data.Result, 1)
 }

@@ -47,10 +47,10 @@ groups:
           summary: "{{ $value }} nodes in {{ $labels.member_region }} may be serving old policy, and make every confirmation fail."
           runbook: Silent node
       - alert: TidemarkFleetRegionExpired
-        expr: min by (member_region) (delta(tidemark_fleet_region_expired_members[2m]) - tidemark_fleet_region_members and ignoring (member_region) tidemark_live == 1) > 0
+        expr: min by (member_region) (tidemark_fleet_region_expired_members - min_over_time(tidemark_fleet_region_expired_members[5m]) - tidemark_fleet_region_members and ignoring (member_region) tidemark_live == 1) > 0
         labels: {severity: page}
         annotations:
-          summary: "Most nodes in {{ $labels.member_region }} have expired within 2 minutes. If they are cut off, they serve old policy, marked stale."
+          summary: "Most nodes in {{ $labels.member_region }} have expired within 5 minutes. If they are cut off, they serve old policy, marked stale."
           runbook: Silent node
       - alert: TidemarkAgentsInDoubt
         expr: min by (state) (tidemark_fleet_agents{state=~"rejecting|silent|expired"} and ignoring (state) tidemark_live == 1) > 0
