@@ -51,6 +51,22 @@ func (f *follower) offerExtensions() {
 	}
 }
 
+// receiveExtension keeps a batch that has overtaken its predecessor. If only a part of each offer were
+// taken, the supporters' logs would outgrow that of each candidate in turn.
+func (f *follower) receiveExtension(b batch.Batch) {
+	if b.GetIndex() > f.log.getLastIndex()+1 {
+		if f.reorderedExtensions == nil {
+			f.reorderedExtensions = map[uint64]batch.Batch{}
+		}
+		f.reorderedExtensions[b.GetIndex()] = b
+		return
+	}
+	for found := true; found; b, found = f.reorderedExtensions[b.GetIndex()+1] {
+		delete(f.reorderedExtensions, b.GetIndex())
+		f.extendLog(b)
+	}
+}
+
 // extendLog takes another follower's batch. That replaces only batches of earlier epochs than its
 // own. Its writer was elected without them, so no acknowledgement of this voter has saved them.
 func (f *follower) extendLog(b batch.Batch) {

@@ -16,6 +16,8 @@ type follower struct {
 	// reordered holds batches that overtook their predecessors or found the
 	// backlog full, by index. The writer's window bounds it.
 	reordered map[uint64]batch.Batch
+	// reorderedExtensions holds other followers' batches that overtook their predecessors, by index. Their logs bound it.
+	reorderedExtensions map[uint64]batch.Batch
 
 	// The remaining fields outlast the epoch.
 
@@ -54,7 +56,7 @@ func (f *follower) runStep() {
 
 // endEpoch also records whether the epoch's writer has failed.
 func (f *follower) endEpoch() {
-	f.matched, f.reordered = 0, nil
+	f.matched, f.reordered, f.reorderedExtensions = 0, nil, nil
 	last := &f.writerReport
 	if p := f.peers.findPeer(last.Name); p != nil && last.Epoch == f.state.Epoch && (!last.Handover.Planned || last.Slow || last.Stalled) {
 		p.backoff.recordFailure(f.now)

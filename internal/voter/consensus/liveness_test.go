@@ -324,3 +324,23 @@ func TestFailedWriterStandsAfterAnotherIsolatedVoter(t *testing.T) {
 		require.LessOrEqual(t, c.journal[len(c.journal)-1].GetEpoch(), uint64(3), "A won again after an epoch that saved nothing, instead of %s", name)
 	}
 }
+
+// K1420: each attempt lengthened the supporters' logs by a few batches, beyond that of the last candidate.
+func TestExtensionThatArrivesOutOfOrderIsTakenWhole(t *testing.T) {
+	c := newQuietCluster(t, 5)
+	c.saveBatch("A")
+	c.partitionNetwork("AB")
+	var unsaved []batch.Batch
+	for range 3 {
+		unsaved = append(unsaved, c.proposeBatch("A"))
+		c.advanceTime(5 * stepDuration)
+	}
+	c.advanceTime(2 * ElectionTimeout)
+
+	m := c.getMachine("C")
+	require.True(t, m.isSeekingWriter())
+	for _, b := range slices.Backward(unsaved) {
+		m.Receive(&Append{Epoch: NoWriterEpoch, Batch: b})
+	}
+	require.Equal(t, unsaved[2].GetPosition(), m.log.getLast())
+}

@@ -161,7 +161,7 @@ func (m *StateMachine) receiveAppend(message *Append) {
 	case m.writer != nil || m.log.isForeign(message.Batch.GetClusterID()):
 	case message.Epoch == NoWriterEpoch:
 		if m.isSeekingWriter() {
-			m.follower.extendLog(message.Batch)
+			m.follower.receiveExtension(message.Batch)
 		}
 	// A writer ships only to voters that have reported its epoch, so a higher one is for an earlier incarnation.
 	case message.Epoch == m.state.Epoch:
