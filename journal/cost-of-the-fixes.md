@@ -31,3 +31,9 @@ The same machine type ran bde1430 and 8b33a110 alternately: `main --duration=54s
 | 8b33a110 | 8.1 | 16.1 | 24.1 | 0.96; 3.54 | 2.01 | 234 | 0.05 |
 
 Both builds follow the withheld cores. The new median p99 of 17.5 ms lies between the two undisturbed old runs, so a cost of about 1 ms is neither shown nor ruled out.
+
+## With signatures
+
+The first method ran bde1430 and 10bfdb47, and [the manual](../docs/performance.md#beside-the-previous-release) has each run. This time a cost is visible.
+In the two undisturbed pairs the p99 rose from 16 and 19 ms to 22 ms. The slowest join serves after 1.9 s instead of 0.95 s, and is complete after 5.0 s instead of 3.6 s.
+At a fifth of all requirements, on a saturated machine, the p99 rose from 1.3 to 2.4 s to 3.4 to 4.7 s. [Signatures](batch-signatures.md) are the likeliest cause, but the other fixes since 8b33a110 were not timed apart from them.

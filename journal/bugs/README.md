@@ -674,3 +674,4 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1371](K1371-feed-bypasses-the-reserve.md): the store's reserve does not apply to a replica
 - [K1400](K1400-receipt-for-a-deferred-revocation.md): a receipt can end the resends of a lease's revocation
 - [K1401](K1401-random-loss-is-called-throttling.md): random loss gives the warning `UDP is throttled`
+- [K1420](K1420-reordered-extension-delays-elections.md): a reordered extension of the logs makes elections fail in turn
