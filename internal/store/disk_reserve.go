@@ -61,7 +61,7 @@ func (s *Store) restoreReserve(target *openSegment) error {
 			return s.checkExcessHistory()
 		}
 		var err error
-		if hasMore, err = s.Maintain(); err != nil {
+		if hasMore, err = s.runMaintenance(true); err != nil {
 			s.reportFailure(err)
 			break
 		}

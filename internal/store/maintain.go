@@ -55,7 +55,10 @@ type maintainer struct {
 // advances the backfill and a compaction or checkpoint by a bounded amount. It reports whether it
 // should be called again at once. After an error the store is intact, and a later
 // call repeats the work.
-func (m *maintainer) Maintain() (more bool, err error) {
+func (m *maintainer) Maintain() (more bool, err error) { return m.runMaintenance(false) }
+
+// runMaintenance is Maintain. If isForSpace, it omits the warming and the backfill, which free no disk space (K1373).
+func (m *maintainer) runMaintenance(isForSpace bool) (more bool, err error) {
 	m.maintenanceMutex.Lock()
 	defer m.maintenanceMutex.Unlock()
 	if m.closed.Load() {
@@ -72,8 +75,8 @@ func (m *maintainer) Maintain() (more bool, err error) {
 		return false, err
 	}
 	m.checkCacheSize()
-	hasWarmed := m.directory.WarmSegments(m.options.Clock.GetElapsed())
-	hasHashed, hasRun := m.backfill.runStep(), true
+	hasWarmed := !isForSpace && m.directory.WarmSegments(m.options.Clock.GetElapsed())
+	hasHashed, hasRun := !isForSpace && m.backfill.runStep(), true
 	for stepCount := m.takeStepCount(); stepCount > 0 && hasRun; stepCount-- {
 		if hasRun, err = m.advanceTask(); err != nil {
 			return false, err

@@ -166,3 +166,24 @@ func TestSignedBatchesRespectTheReserve(t *testing.T) {
 	f.clock.Advance(2 * time.Minute)
 	require.NoError(t, f.ApplySigned(nextBatch, nil))
 }
+
+// K1373: the backfill frees no space, so a batch must not wait for it.
+func TestApplyWithinTheReserveDoesNotRunTheBackfill(t *testing.T) {
+	const keyCount = 30
+	m := newModelOfVersion(batch.FormatVersion4)
+	for i := range keyCount {
+		m.appendPut(fmt.Sprint("key/", i), string(m.drawBytes(2000)))
+	}
+	m.appendUpgrade(batch.FormatVersion5)
+	f := newFixture(t, m, func(options *store.Options) {
+		options.GetDiskSpace = func() (vfs.Space, error) { return vfs.Space{TotalSize: 64 << 30, AvailableSize: 900 << 20}, nil }
+	})
+	f.applyAll()
+	f.syncStore() // The next batch begins a segment.
+	require.EqualValues(t, keyCount, f.GetHead().UnhashedValueCount)
+	m.appendPut("later", "value")
+	f.applyAll()
+	require.EqualValues(t, keyCount, f.GetHead().UnhashedValueCount)
+	f.maintainUntilIdle()
+	require.Zero(t, f.GetHead().UnhashedValueCount)
+}

@@ -64,13 +64,14 @@ func (m *StateMachine) ChangeVoters(change VoterChange) (changeCount uint64, err
 	if err := w.checkNewSlots(slots, change.WaivesRollbackTolerance); err != nil {
 		return 0, err
 	}
-	if err := w.peers.checkMixedRetirement(slots); err != nil && !change.AbandonsHistory {
+	var abandonedNames []string
+	if change.AbandonsHistory {
+		abandonedNames = w.peers.listAbandonedNames(slots)
+	}
+	if err := w.peers.checkMixedRetirement(slots, abandonedNames); err != nil {
 		return 0, err
 	}
-	w.requestedSlots, w.abandonedNames = slots, nil
-	if change.AbandonsHistory {
-		w.abandonedNames = w.peers.listAbandonedNames(slots)
-	}
+	w.requestedSlots, w.abandonedNames = slots, abandonedNames
 	return current.ChangeCount + 1, nil
 }
 

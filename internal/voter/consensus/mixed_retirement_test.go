@@ -2,8 +2,11 @@ package consensus
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/config"
 )
 
 // K1320. B could become the writer, and would complete a removal that has begun.
@@ -23,4 +26,24 @@ func TestRemovalThatMustWaitIsRefusedBesideAVoterOfThePreviousRelease(t *testing
 		require.NoError(t, err)
 		c.waitForVoters("ABC")
 	}
+}
+
+// K1372. AbandonsHistory applies only to D, so the change would still have to wait for the history of F.
+func TestAbandonsHistoryStartsNoWaitBesideAVoterOfThePreviousRelease(t *testing.T) {
+	c := newCluster(t, 6)
+	c.setArchiveStates("C", previousReleaseArchiveState)
+	c.setArchiveStates("ABDE", newArchiveState(10, 100))
+	c.setArchiveStates("F", newArchiveState(1, 500))
+	c.crashVoter("D")
+	c.advanceTime(5 * time.Second)
+	saved := c.getSavedMembership()
+	slots := []config.Slot{convertToSlot(saved.Voters[0]), convertToSlot(saved.Voters[2]), convertToSlot(saved.Voters[4])}
+	change := VoterChange{Slots: slots, RemovesOthers: true, WaivesRollbackTolerance: true, AbandonsHistory: true, ExpectedChangeCount: saved.ChangeCount}
+	_, err := c.getMachine("A").ChangeVoters(change)
+	require.ErrorIs(t, err, ErrHistoryNotCopied)
+
+	c.setArchiveStates("E", newArchiveState(1, 500))
+	_, err = c.getMachine("A").ChangeVoters(change)
+	require.NoError(t, err)
+	c.waitForVoters("ACE")
 }
