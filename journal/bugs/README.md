@@ -675,3 +675,5 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1400](K1400-receipt-for-a-deferred-revocation.md): a receipt can end the resends of a lease's revocation
 - [K1401](K1401-random-loss-is-called-throttling.md): random loss gives the warning `UDP is throttled`
 - [K1420](K1420-reordered-extension-delays-elections.md): a reordered extension of the logs makes elections fail in turn
+- [K1372](K1372-abandon-flag-skips-the-mixed-check.md): beside a voter of 0.4.0, `--abandon-history` for a dead voter also loses a running one's history
+- [K1373](K1373-backfill-stops-writes-within-the-reserve.md): within the store's reserve, `admin upgrade` stops writes
