@@ -25,7 +25,7 @@ In a suspension the agent removes such a file with its first view. Without a vie
 If the first copy takes longer, such a key lacks its file until then, as it would in a running agent that is cut off. So does any key with a TTL if the wall clock is far ahead at the start.
 
 **Fourth fix (K1350).** A reviewer kept an expired file under plain `relatime`: a cut-off agent restarted again within those 10 s, after a read. The agent's pruning of the retired trees changes the file's link count, after which a read replaces a past access time.
-An agent that finds an overdue file now copies the deadline to its modification time, and resets that if the key has a new TTL. `files.TestOverdueFileKeepsItsDeadlineAfterARead` shows it.
+An agent that finds an overdue file now copies the deadline to its modification time, and resets that if the key has a new TTL. A tester found that any switch reset it, as for the expiry of another file (K1384); now only another deadline does. `files.TestOverdueFileKeepsItsDeadlineAfterARead` shows both.
 
 **Fifth fix.** A read erases the access time under `strictatime`, and under `relatime` from a day after it. The agent now also stores the deadline in the extended attribute `user.tidemark.deadline`, and reads it if the times have none.
 That costs about eight system calls for each written file with a TTL. The agent makes the file writable meanwhile; if it is killed just then, the next process takes the key for a permanent one until its first view.

@@ -666,6 +666,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1381](K1381-traefik-merges-numeric-names.md): Traefik merges routers with numeric names, and the change is confirmed
 - [K1382](K1382-traefik-keeps-open-connections.md): Traefik's open connections outlast a confirmed revocation (open)
 - [K1383](K1383-traefik-keeps-a-deleted-udp-router.md): Traefik keeps forwarding for a deleted UDP router
+- [K1385](K1385-confirmation-omits-a-late-agent.md): a confirmation omits an agent with `--allow-stale` that registers while it waits (fixed in part)
 - [K1390](K1390-starting-agent-hides-a-stalled-one.md): a starting agent hides a stalled one from `TidemarkAgentStalled`
 - [K1391 and K1392](K1391-K1392-alerts-miss-the-writer-and-a-deleted-file.md): alerts that need the writer's metrics, and no warning for a deleted resume file
 - [K1393](K1393-region-alert-misses-at-the-default-interval.md): with the default intervals, `TidemarkFleetRegionExpired` misses most lost regions

@@ -427,6 +427,8 @@ func TestOverdueFileKeepsItsDeadlineAfterARead(t *testing.T) {
 		return (&Output{options: options}).ReadRecord("ban").TTLDeadline
 	}
 	require.Equal(t, deadline, getDeadlineAfterRead())
+	require.NoError(t, output.directory.switchTree(newBanSnapshot(deadline)))
+	require.Equal(t, deadline, getDeadlineAfterRead(), "a switch links the file again (K1384)")
 	require.NoError(t, output.directory.switchTree(newBanSnapshot(time.Now().Add(time.Hour).UnixMilli())))
 	require.NotEqual(t, deadline, getDeadlineAfterRead(), "the key has been put again")
 }

@@ -152,7 +152,7 @@ func (u *treeUpdate) addFile(record *recordset.Record, filePath, existingPath st
 	}
 	if record.HasLease { // A linked file may have the deadline of an earlier version.
 		var writeTime time.Time
-		if err == nil && hasDeadlineMark(existing.ModTime()) { // It is that of markOverdueFile.
+		if err == nil && hasDeadlineMark(existing.ModTime()) && !existing.ModTime().Equal(encodeDeadline(record.TTLDeadline)) { // markOverdueFile has set an earlier deadline.
 			writeTime = time.Now()
 		}
 		_ = u.root.Chtimes(filePath, encodeDeadline(record.TTLDeadline), writeTime) // Without it, the next process takes any deletion for the end of the TTL.

@@ -48,7 +48,8 @@ type Confirmation struct {
 	settledCount int
 	// lessors are the rows at the start too, without the leading ones whose mirrors have confirmed. A later lessor has passed the target.
 	lessors []*slot
-	// Agents count as they are at the table's latest head, if they had a row at startVersion.
+	// Agents count as they are at the table's latest head, if they had a row at startVersion or are in lateAgentKeys.
+	lateAgentKeys map[string]bool
 	table         *PositionTable
 	startVersion  uint64
 	blockingAgent *agentRow

@@ -36,10 +36,22 @@ type AgentResult struct {
 	Reason       string
 }
 
-// selectsAgent leaves out a row that was added after the start, since that agent delivers nothing from before the target.
+// selectsAgent leaves out a row that was added after the start, since that agent usually delivers nothing from before the target.
 func (c *Confirmation) selectsAgent(row *agentRow) bool {
 	regions := c.target.Regions
-	return row.addedVersion <= c.startVersion && (len(regions) == 0 || slices.Contains(regions, row.Region)) && (c.target.Keys == nil || row.keys.OverlapsSet(c.target.Keys))
+	return (len(regions) == 0 || slices.Contains(regions, row.Region)) && (c.target.Keys == nil || row.keys.OverlapsSet(c.target.Keys)) &&
+		(row.addedVersion <= c.startVersion || c.selectsLateAgent(row))
+}
+
+// selectsLateAgent is true once the agent has reported an activation from before the target, as one that has started while it was cut off.
+func (c *Confirmation) selectsLateAgent(row *agentRow) bool {
+	if group, _ := row.getGroup(); group.GetIsLagging() && group.Index != 0 && !c.hasConfirmed(&record{index: group.Index, cursor: group.Cursor}) {
+		if c.lateAgentKeys == nil {
+			c.lateAgentKeys = map[string]bool{}
+		}
+		c.lateAgentKeys[row.key] = true
+	}
+	return c.lateAgentKeys[row.key]
 }
 
 func (c *Confirmation) getAgentState(row *agentRow) AgentState {

@@ -16,7 +16,7 @@ import (
 //
 // The proof that no consumer enforces a key from before a batch B looks at one head after B, and has three cases for each agent:
 //
-//   - It has no row, or one that was added after the confirmation began. It delivers nothing from before that registration.
+//   - It has no row, or one that was added after the confirmation began. It delivers nothing from before that registration, unless it allows stale data (K1385).
 //   - Its row has none of the keys.
 //   - The host in its row has reported B, at a batch that has this version of the row, and has not listed it as lagging.
 //

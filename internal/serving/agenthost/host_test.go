@@ -1,6 +1,7 @@
 package agenthost
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"github.com/dosmark/tidemark/internal/replica/roster"
 	"github.com/dosmark/tidemark/internal/replica/roster/ownership"
 	"github.com/dosmark/tidemark/internal/serving/mirroring"
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
@@ -249,6 +251,43 @@ func TestLaterAgentDelaysNoConfirmation(t *testing.T) {
 	c.addHost().openStream(testOwner, newRegistration("opa", 1, 1), "a/")
 	c.settle()
 	require.Equal(t, "complete", c.describeResult(confirmation))
+}
+
+// K1385. An agent with AllowStale has consumers before it registers.
+func TestLaterAgentWithAnEarlierActivationDelaysTheConfirmation(t *testing.T) {
+	c := newTestCluster(t)
+	c.putKey("a/1")
+	earlier := c.getPosition()
+	c.putKey("a/1")
+	confirmation := c.newConfirmation("a/1")
+	stream := c.addHost().openStream(testOwner, newRegistration("opa", 1, 1), "a/")
+	c.settle()
+	stream.sendReport(&api.AgentReport{Activated: earlier})
+	c.settle()
+	require.Equal(t, "waiting, opa lagging", c.describeResult(confirmation))
+
+	stream.sendReport(&api.AgentReport{}) // Another OPA has started.
+	c.settle()
+	require.Equal(t, "waiting, opa lagging", c.describeResult(confirmation))
+	stream.activateHead()
+	c.settle()
+	require.Equal(t, "complete", c.describeResult(confirmation))
+}
+
+// K1385. The OPA has received its first bundle, and has not reported it.
+func TestLaterAgentWithAnUnreportedBundleDelaysTheConfirmation(t *testing.T) {
+	c := newTestCluster(t)
+	c.putKey("a/1")
+	confirmation := c.newConfirmation("a/1")
+	stream := c.addHost().openStream(testOwner, newRegistration("opa", 1, 1), "a/")
+	c.settle()
+	stream.sendReport(&api.AgentReport{ConsumerCount: new(uint32(1))})
+	c.settle()
+	var err error
+	if c.describeResult(confirmation) == "complete" {
+		err = errors.New("the confirmation omits the agent")
+	}
+	knownbug.ExpectFailure(t, "K1385", err, "omits the agent")
 }
 
 func TestDelayedUpdatesUndoNothing(t *testing.T) {
