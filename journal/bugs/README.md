@@ -667,9 +667,11 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1382](K1382-traefik-keeps-open-connections.md): Traefik's open connections outlast a confirmed revocation (open)
 - [K1383](K1383-traefik-keeps-a-deleted-udp-router.md): Traefik keeps forwarding for a deleted UDP router
 - [K1385](K1385-confirmation-omits-a-late-agent.md): a confirmation omits an agent with `--allow-stale` that registers while it waits (fixed in part)
+- [K1386](K1386-persisting-opa-is-counted-for-each-retry.md): beside a rejected module, an OPA with `persist` is counted once for each retry
 - [K1390](K1390-starting-agent-hides-a-stalled-one.md): a starting agent hides a stalled one from `TidemarkAgentStalled`
 - [K1391 and K1392](K1391-K1392-alerts-miss-the-writer-and-a-deleted-file.md): alerts that need the writer's metrics, and no warning for a deleted resume file
 - [K1393](K1393-region-alert-misses-at-the-default-interval.md): with the default intervals, `TidemarkFleetRegionExpired` misses most lost regions
+- [K1394](K1394-rejecting-agent-raises-no-alert.md): no alert for an agent that rejects every state while its keys keep changing
 - [K1410](K1410-removed-output-directory-loses-the-opa-count.md): the removal of an output directory makes an agent forget an OPA (fixed in part)
 - [K1370](K1370-saturated-link-fails-the-snapshot-hash.md): with TLS, a replica on a narrow link never installs a snapshot
 - [K1371](K1371-feed-bypasses-the-reserve.md): the store's reserve does not apply to a replica

@@ -166,3 +166,22 @@ func TestCallerThatPosesAsAnOPAReplacesNoDisconnectedOne(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "K943", err, "confirmed without the running OPA")
 }
+
+// K1386.
+func TestOPAThatRestartsWithAPersistedBundleAndRejectsTheNextCountsOnce(t *testing.T) {
+	h := newHost()
+	crashed := h.startOPA(t)
+	h.restartAgent(-1)
+	crashed.connectionID = 0
+	crashed.beginPoll()
+	crashed.closeConnection()
+	restarted := &modelOPA{host: h, persisted: crashed.active}
+	for range 4 {
+		for !restarted.receiveResponse() {
+			h.advanceTime(rejectionTimeout)
+			h.reportActivation()
+		}
+		restarted.rejectBundle("undefined function")
+		require.Equal(t, 1, GetExpectedCount(h.reportActivation().ConsumerCount))
+	}
+}

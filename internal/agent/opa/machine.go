@@ -245,7 +245,10 @@ func (m *machine) receiveReport(r report) {
 	}
 	if c != nil {
 		m.recordActivation(c, r)
-		if c.label = cmp.Or(c.label, r.label); c.label == r.label { // Otherwise a later process has loaded the persisted bundle of c.
+		if c.connectionID != 0 || r.active.runID == m.runID { // The process of a closed connection may have ended before its first report.
+			c.label = cmp.Or(c.label, r.label)
+		}
+		if c.label == r.label { // Otherwise a later process has loaded the persisted bundle of c.
 			c.recordFailure(r.failure)
 			return
 		}

@@ -49,7 +49,7 @@ func (m metricSink) addAgents(agents *peerpb.FleetAgents) {
 	for state, count := range agents.StateCounts {
 		m <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(count), state)
 	}
-	m.addGauge("fleet_agent_pending_index", "Index of the oldest batch that a lagging agent has not activated; 0 if there is none.", float64(agents.OldestPendingIndex))
+	m.addGauge("fleet_agent_pending_index", "Index of the oldest batch that a lagging or rejecting agent has not activated; 0 if there is none.", float64(agents.OldestPendingIndex))
 }
 
 // addRegionGauge requires a region that is valid UTF-8, as every string of a protocol buffer should be. It omits any other.

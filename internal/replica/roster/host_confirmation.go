@@ -245,7 +245,7 @@ func (t *PositionTable) ListAgents() *peerpb.FleetAgents {
 		})
 	}
 	agents := &peerpb.FleetAgents{StateCounts: map[string]uint64{}}
-	for _, row := range rows[AgentLagging] {
+	for _, row := range slices.Concat(rows[AgentLagging], rows[AgentRejecting]) { // Each change makes a rejecting agent lag until it rejects that too.
 		group, _ := row.getGroup()
 		index := cmp.Or(group.Index, row.seenIndex) // An agent that has activated nothing would hide every stalled one.
 		if group.IsLagging && (agents.OldestPendingIndex == 0 || index < agents.OldestPendingIndex) {

@@ -467,6 +467,18 @@ func TestOldestPendingIndexStaysWhileAnAgentIsStalled(t *testing.T) {
 	require.Zero(t, c.getTable().ListAgents().OldestPendingIndex)
 }
 
+// K1394.
+func TestOldestPendingIndexStaysWhileAnAgentRejectsEachChange(t *testing.T) {
+	c := newTestCluster(t)
+	stream, activated := c.addHost().startAgent("opa", "a/"), c.getPosition()
+	c.putKey("a/1")
+	c.requireResult("a/1", "waiting, opa lagging")
+	laggingIndex := c.getTable().ListAgents().OldestPendingIndex
+	stream.sendReport(&api.AgentReport{Activated: activated, RejectedIndex: c.head.Index, Problem: "syntax error"})
+	c.requireResult("a/1", "complete, opa rejecting")
+	require.Equal(t, laggingIndex, c.getTable().ListAgents().OldestPendingIndex)
+}
+
 // K1390.
 func TestStartingAgentIsPendingSinceItsRegistration(t *testing.T) {
 	c := newTestCluster(t)

@@ -1126,7 +1126,7 @@ type FleetAgents struct {
 	StateCounts map[string]uint64 `protobuf:"bytes,1,rep,name=state_counts,json=stateCounts,proto3" json:"state_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Up to 1,000 agents that are not live, in the order of a confirmation's result.
 	Listed []*FleetAgent `protobuf:"bytes,2,rep,name=listed,proto3" json:"listed,omitempty"`
-	// The index of the oldest batch that an agent in the state "lagging" has not activated, or 0 if there is none.
+	// The index of the oldest batch that an agent in the state "lagging" or "rejecting" has not activated, or 0 if there is none.
 	OldestPendingIndex uint64 `protobuf:"varint,3,opt,name=oldest_pending_index,json=oldestPendingIndex,proto3" json:"oldest_pending_index,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
