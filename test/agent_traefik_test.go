@@ -131,3 +131,20 @@ func TestTraefikClosesTheConnectionsOfADeletedTCPRouter(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "K1382", err, "reaches the backend")
 }
+
+// K1387.
+func TestFileThatDisablesAnotherProvidersRouterFailsTheConfirmation(t *testing.T) {
+	c := startSecuredCluster(t)
+	provider := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(w, `{"http": {"routers": {"unrelated": {"rule": "Invalid", "service": "noop@internal"},
+			"admin": {"rule": "Path(\"/admin\")", "service": "noop@internal", "middlewares": ["office@file"]}}}}`)
+	}))
+	t.Cleanup(provider.Close)
+	const putFormat = "put " + traefikPrefix + "office.yml 'http: {middlewares: {office: {ipAllowList: {sourceRange: [%s]}}}}'"
+	c.runScript(exitSuccess, "tidemark "+fmt.Sprintf(putFormat, "127.0.0.0/8"))
+	traefik := c.startTraefik("providers:\n", "providers:\n  http: {endpoint: '"+provider.URL+"', pollInterval: 1s}\n")
+	testnode.WaitUntil(t, "Traefik has the other provider's router", func() bool { return traefik.getDecision("admin") == "allow" })
+	c.allowUsers("alice")
+	c.requireRejected(fmt.Sprintf(putFormat, "10.1.0/16"), "admin@http")
+	c.requireRejected(revokeInTraefik("office"), "admin@http")
+}

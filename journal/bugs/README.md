@@ -668,6 +668,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1383](K1383-traefik-keeps-a-deleted-udp-router.md): Traefik keeps forwarding for a deleted UDP router
 - [K1385](K1385-confirmation-omits-a-late-agent.md): a confirmation omits an agent with `--allow-stale` that registers while it waits (fixed in part)
 - [K1386](K1386-persisting-opa-is-counted-for-each-retry.md): beside a rejected module, an OPA with `persist` is counted once for each retry
+- [K1387](K1387-file-disables-another-providers-router.md): a file's invalid middleware disables another provider's router, and the change is confirmed
 - [K1390](K1390-starting-agent-hides-a-stalled-one.md): a starting agent hides a stalled one from `TidemarkAgentStalled`
 - [K1391 and K1392](K1391-K1392-alerts-miss-the-writer-and-a-deleted-file.md): alerts that need the writer's metrics, and no warning for a deleted resume file
 - [K1393](K1393-region-alert-misses-at-the-default-interval.md): with the default intervals, `TidemarkFleetRegionExpired` misses most lost regions

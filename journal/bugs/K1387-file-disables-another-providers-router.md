@@ -1,0 +1,15 @@
+# K1387: a file's invalid middleware disables another provider's router, and the change is confirmed
+
+**Found by** a tester, on 10bfdb47. It is a part of [K838](K838-traefik-skips-a-confirmed-definition.md), so bde1430 has it too.
+
+**How it showed.** A router of the HTTP provider named the middleware `office@file`. A put with a mistyped CIDR exited with 0, Traefik disabled that router, and a catch-all router served `/admin`.
+
+**Cause.** `reload-traefik` read only the errors of the file provider's routers.
+
+**Fix.** It also reads those of every router that names an object of the files, which includes a deleted one.
+
+**Cost.** Such a router fails the confirmations even if its error has another cause. Telling the causes apart would need five more requests at each reload.
+
+**Limit.** A router that reaches an invalid object only through another provider's chain or service is found only if its error names that object.
+
+**Test.** `test.TestFileThatDisablesAnotherProvidersRouterFailsTheConfirmation`.
