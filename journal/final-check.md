@@ -79,7 +79,14 @@ Two runs at a time shared five cores of a busy machine. A drawn fault also count
 | d0b132e | 140031 | A real file system, `max-staleness`, `disable_compression` | 25 | 63,128 | 60,444 | 19,821 | 106,837 | 71 | 1 | 0 |
 | d0b132e | 140032 | Lost regions, at 300 writes/s | 12 | 26,490 | 2,321 | 53,928 | 121,114 | 49 | 0 | 0 |
 | d0b132e | 140033 | `force-quorum` and power losses | 40 | 13,639 | 18,241 | 15,409 | 40,510 | 19 | 0 | 0 |
-| Sum | | | 593 | 1,353,245 | 478,736 | 536,346 | 2,663,950 | 1,276 | 7 | 8 |
+| ceb53a7 | 140041 | All faults, backups, an embedded replica | 29 | 68,267 | 10,033 | 22,922 | 170,544 | 57 | 1 | 2 |
+| ceb53a7 | 140042 | Runbooks | 32 | 48,784 | 8,169 | 29,610 | 112,336 | 48 | 1 | 0 |
+| ceb53a7 | 140043 | Failed syncs during joins | 25 | 36,147 | 2,211 | 20,565 | 114,209 | 48 | 0 | 0 |
+| 2fca228 | 140051 | All faults, backups, an embedded replica | 39 | 60,205 | 28,486 | 27,449 | 169,785 | 42 | 1 | 2 |
+| 2fca228 | 140052 | Runbooks | 35 | 39,629 | 12,054 | 22,519 | 100,818 | 19 | 0 | 0 |
+| 2fca228 | 140053 | Failed syncs during joins | 36 | 31,193 | 5,976 | 20,205 | 69,167 | 22 | 0 | 0 |
+| a005641 | 140058 | Backups under partitions and changes of the voters | 40 | 37,783 | 25,177 | 16,285 | 131,136 | 53 | 1 | 3 |
+| Sum | | | 829 | 1,675,253 | 570,842 | 695,901 | 3,531,945 | 1,565 | 11 | 15 |
 
 | Commit | Seed | Scenario | Result |
 |---|---|---|---|
@@ -95,7 +102,9 @@ Two runs at a time shared five cores of a busy machine. A drawn fault also count
 | 10bfdb4 | 140019 | Short retention | 28 | 9,550 | 17,684 | 371 | 117 | 1 |
 | 10bfdb4 | 140020 | Upgrade of five voters from 0.4.0, with crashes | 31 | 10,196 | 33,221 | 990 | 192 | 3 |
 | 10bfdb4 | 140027 | Bundles that are valid for 3 s | 45 | 6,413 | 20,356 | 398 | 25 | 2 |
-| Sum | | | 146 | 34,089 | 91,665 | 2,084 | 364 | 9 |
+| ceb53a7 | 140046 | Bundles that are valid for 3 s | 37 | 5,983 | 18,152 | 365 | 61 | 1 |
+| 2fca228 | 140056 | Bundles that are valid for 3 s | 33 | 6,282 | 16,609 | 281 | 90 | 1 |
+| Sum | | | 216 | 46,354 | 126,426 | 2,730 | 515 | 11 |
 
 ### revocations
 
@@ -104,7 +113,9 @@ Two runs at a time shared five cores of a busy machine. A drawn fault also count
 | 10bfdb4 | 140004 | Without `--node-faults` | 0 | 109 | 685 | 51 | 19,550 |
 | 10bfdb4 | 140017 | All faults | 21 | 51 | 385 | 36 | 17,332 |
 | d0b132e | 140028 | All faults | 29 | 65 | 338 | 29 | 13,945 |
-| Sum | | | 50 | 225 | 1,408 | 116 | 50,827 |
+| ceb53a7 | 140047 | All faults | 5 | 25 | 271 | 27 | 6,133 |
+| 2fca228 | 140057 | All faults | 12 | 22 | 249 | 33 | 10,811 |
+| Sum | | | 67 | 272 | 1,928 | 176 | 67,771 |
 
 ### access
 
@@ -113,7 +124,10 @@ Two runs at a time shared five cores of a busy machine. A drawn fault also count
 | 10bfdb4 | 140018 | Partitions and pauses; before the commands were added | 78 | 0 | 102 | 24,265 | 5,102 | 354 | 1,482 | 0 | 40,262 |
 | d0b132e | 140016 | All faults, five replicas | 61 | 6 | 71 | 24,304 | 3,778 | 392 | 1,206 | 99 | 44,452 |
 | d0b132e | 140029 | Four faults at a time | 74 | 3 | 77 | 19,944 | 4,830 | 428 | 1,173 | 120 | 37,967 |
-| Sum | | | 213 | 9 | 250 | 68,513 | 13,710 | 1,174 | 3,861 | 219 | 122,681 |
+| ceb53a7 | 140045 | All faults | 53 | 4 | 42 | 14,796 | 2,370 | 226 | 767 | 63 | 23,953 |
+| 2fca228 | 140055 | All faults | 36 | 4 | 49 | 14,259 | 2,406 | 209 | 691 | 69 | 25,144 |
+| a005641 | 140059 | All faults, six replicas | 62 | 10 | 66 | 24,356 | 3,071 | 372 | 925 | 89 | 49,068 |
+| Sum | | | 364 | 27 | 407 | 121,924 | 21,557 | 1,981 | 6,244 | 440 | 220,846 |
 
 ### Runs that failed because of the check
 
