@@ -104,7 +104,8 @@ Two runs at a time shared five cores of a busy machine. A drawn fault also count
 | 10bfdb4 | 140027 | Bundles that are valid for 3 s | 45 | 6,413 | 20,356 | 398 | 25 | 2 |
 | ceb53a7 | 140046 | Bundles that are valid for 3 s | 37 | 5,983 | 18,152 | 365 | 61 | 1 |
 | 2fca228 | 140056 | Bundles that are valid for 3 s | 33 | 6,282 | 16,609 | 281 | 90 | 1 |
-| Sum | | | 216 | 46,354 | 126,426 | 2,730 | 515 | 11 |
+| a005641 | 140060 | Bundles that are valid for 3 s | 44 | 4,750 | 14,496 | 276 | 9 | 1 |
+| Sum | | | 260 | 51,104 | 140,922 | 3,006 | 524 | 12 |
 
 ### revocations
 
@@ -115,7 +116,8 @@ Two runs at a time shared five cores of a busy machine. A drawn fault also count
 | d0b132e | 140028 | All faults | 29 | 65 | 338 | 29 | 13,945 |
 | ceb53a7 | 140047 | All faults | 5 | 25 | 271 | 27 | 6,133 |
 | 2fca228 | 140057 | All faults | 12 | 22 | 249 | 33 | 10,811 |
-| Sum | | | 67 | 272 | 1,928 | 176 | 67,771 |
+| a005641 | 140061 | All faults | 10 | 38 | 435 | 59 | 12,931 |
+| Sum | | | 77 | 310 | 2,363 | 235 | 80,702 |
 
 ### access
 
