@@ -19,6 +19,8 @@ type archivePin struct {
 	cursor atomic.Uint64
 	// blockedCursor is the value of cursor at which the pin last delayed trimming.
 	blockedCursor atomic.Uint64
+	// archiveSize is the argument of SetArchiveSize.
+	archiveSize atomic.Int64
 	// flushArchive is the argument of SetArchiveFlusher, or nil.
 	flushArchive atomic.Pointer[func() error]
 }
@@ -37,6 +39,9 @@ func (t *trimmer) flushArchive() {
 		}
 	}
 }
+
+// SetArchiveSize records the bytes that the archive removes when the store's growth takes its free space.
+func (s *Store) SetArchiveSize(size int64) { s.archivePin.archiveSize.Store(size) }
 
 // PinUnarchived retains the changes after cursor, in place of those of the previous call. 0 removes the pin.
 func (s *Store) PinUnarchived(cursor uint64) { s.archivePin.cursor.Store(cursor) }

@@ -53,11 +53,13 @@ func (s *Store) restoreReserve(target *openSegment) error {
 	if s.options.GetDiskSpace == nil || s.buffers.isOpen(target) {
 		return nil
 	}
-	for hasMore := true; s.planner.isWithinReserve(maxReservedShareSize); {
+	for hasMore := true; s.planner.measureReserveDeficit(maxReservedShareSize) > 0; {
 		if !hasMore {
-			if !s.planner.isWithinReserve(maxRefusalShareSize) {
+			// The archive yields only to bytes that are written, so a refusal would keep it from doing so (K1374).
+			if s.planner.measureReserveDeficit(maxRefusalShareSize) <= s.archivePin.archiveSize.Load() || s.checkExcessHistory() == nil {
 				return nil
 			}
+			s.trimPinnedHistory()
 			return s.checkExcessHistory()
 		}
 		var err error
@@ -67,6 +69,17 @@ func (s *Store) restoreReserve(target *openSegment) error {
 		}
 	}
 	return nil
+}
+
+// trimPinnedHistory enforces the retention's limits despite the pins of reads, subscribers and exports, so that none of them stops Apply.
+func (m *maintainer) trimPinnedHistory() {
+	m.maintenanceMutex.Lock()
+	defer m.maintenanceMutex.Unlock()
+	if _, isCheckpointing := m.task.(*checkpoint); !isCheckpointing && !m.closed.Load() {
+		m.trimmer.ignoresPins = true
+		m.trimHistory()
+		m.trimmer.ignoresPins = false
+	}
 }
 
 func (w *writeBuffers) isOpen(target *openSegment) bool {
@@ -105,8 +118,9 @@ func (p *planner) measureFreeSize() (freeSize, totalSize int64) {
 	return freeSize, space.TotalSize
 }
 
-func (p *planner) isWithinReserve(maxShareSize int64) bool {
+// measureReserveDeficit returns the bytes by which the reserve exceeds the free space. It is not positive if the reserve is free.
+func (p *planner) measureReserveDeficit(maxShareSize int64) int64 {
 	freeSize, totalSize := p.measureFreeSize()
 	shareSize := max(min(totalSize/reservedShareDivisor, maxShareSize), minShareSegmentCount*p.options.SegmentSize)
-	return freeSize < reservedSegmentCount*p.options.SegmentSize+shareSize
+	return reservedSegmentCount*p.options.SegmentSize + shareSize - freeSize
 }

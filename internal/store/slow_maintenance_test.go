@@ -187,3 +187,38 @@ func TestApplyWithinTheReserveDoesNotRunTheBackfill(t *testing.T) {
 	f.maintainUntilIdle()
 	require.Zero(t, f.GetHead().UnhashedValueCount)
 }
+
+func newNearlyFullFixture(t *testing.T) *fixture {
+	return newFixture(t, newModel(1), configureDiskUse, func(options *store.Options) {
+		options.GetDiskSpace = func() (vfs.Space, error) { return vfs.Space{TotalSize: 64 << 30, AvailableSize: 100 << 20}, nil }
+		options.Retention = store.Retention{MinAge: time.Minute, MaxAge: 24 * time.Hour, MaxBytes: 4 * options.SegmentSize}
+	})
+}
+
+// K1374
+func TestPinYieldsBeforeABatchIsRefused(t *testing.T) {
+	f, journal := newNearlyFullFixture(t), batchtest.NewJournal()
+	value := f.model.drawBytes(10_000)
+	require.NoError(t, f.Apply(journal.BuildBatch(batchtest.Write{Key: "key", Value: value})))
+	export, err := f.ExportSnapshot(false)
+	require.NoError(t, err)
+	defer export.Close()
+	for range 300 {
+		f.clock.Advance(time.Minute)
+		require.NoError(t, f.Apply(journal.BuildBatch(batchtest.Write{Key: "key", Value: value})))
+	}
+}
+
+// K1374
+func TestBatchIsNotRefusedWhileTheArchiveCanFreeTheReserve(t *testing.T) {
+	for archiveSize, expectedErr := range map[int64]error{100 << 20: nil, 1 << 20: syscall.ENOSPC} {
+		f, journal := newNearlyFullFixture(t), batchtest.NewJournal()
+		f.SetArchiveSize(archiveSize)
+		value := f.model.drawBytes(10_000)
+		var err error
+		for applyCount := 0; applyCount < 300 && err == nil; applyCount++ {
+			err = f.Apply(journal.BuildBatch(batchtest.Write{Key: "key", Value: value}))
+		}
+		require.ErrorIs(t, err, expectedErr, "the archive has %d bytes", archiveSize)
+	}
+}

@@ -68,7 +68,7 @@ func newStore(shared *state) *Store {
 	s.applier = &applier{state: shared, buffers: s.buffers}
 	s.filler = &filler{state: shared, buffers: s.buffers, values: s.valueReader}
 	s.maintainer = &maintainer{
-		state: shared, buffers: s.buffers, trimmer: trimmer{shared}, planner: planner{state: shared, buffers: s.buffers, filler: s.filler},
+		state: shared, buffers: s.buffers, trimmer: trimmer{state: shared}, planner: planner{state: shared, buffers: s.buffers, filler: s.filler},
 		backfill: backfill{state: shared, values: s.valueReader},
 	}
 	return s

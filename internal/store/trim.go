@@ -43,7 +43,11 @@ func getPurgeCursor(state *clusterstate.State) uint64 {
 }
 
 // trimmer enforces Options.Retention.
-type trimmer struct{ *state }
+type trimmer struct {
+	*state
+	// ignoresPins is true during trimPinnedHistory. The archive's pin still applies.
+	ignoresPins bool
+}
 
 // trimHistory advances the trim point as far as retention allows, and then
 // releases the revisions before it.
@@ -109,6 +113,8 @@ func (t *trimmer) shouldTrimOldestBatch(now time.Duration, pinnedIndex uint64, j
 		return age >= retention.MinAge
 	case localAge < retention.MinAge && (!oldest.isReplayed || age <= retention.MaxAge): // An earlier process has served a replayed batch.
 		return false
+	case t.ignoresPins && exceedsLimits(1, 1):
+		return true
 	case oldest.position.Index > pinnedIndex && (localAge < pinAgeFactor*retention.MinAge || !exceedsLimits(pinRetentionFactor, pinRetentionFactor)):
 		return false // Also if a read pins the batch.
 	case oldest.position.Cursor > min(t.readPin.getCursor(now), t.subscriberPin.getCursor(now), joinerCursor):

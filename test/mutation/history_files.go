@@ -47,7 +47,7 @@ var historyFileMutations = []mutation{
 	},
 	{
 		"history: apply batches faster than the store frees their space",
-		[]edit{{"store/disk_reserve.go", "return freeSize < reserved", "return false && freeSize < reserved"}},
+		[]edit{{"store/disk_reserve.go", "measureReserveDeficit(maxReservedShareSize) > 0", "measureReserveDeficit(maxReservedShareSize) > math.MaxInt64-1"}},
 		"store.TestStoreRecoversAfterMaintenanceFallsBehind",
 	},
 	{

@@ -66,6 +66,7 @@ func (a *Archive) enforceLimits(head *store.Head) error {
 		}
 		size, a.startCursor = size-oldest.getSize(), max(a.startCursor, oldest.LastCursor)
 	}
+	a.options.Store.SetArchiveSize(size)
 	a.markUncopiable(a.expiredCursor)
 	a.lacksSpace = a.lacksSpace || a.isShortOfSpace
 	return a.removeFiles(a.unread, func(file *summary) bool {
