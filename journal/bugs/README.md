@@ -681,3 +681,4 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1420](K1420-reordered-extension-delays-elections.md): a reordered extension of the logs makes elections fail in turn
 - [K1372](K1372-abandon-flag-skips-the-mixed-check.md): beside a voter of 0.4.0, `--abandon-history` for a dead voter also loses a running one's history
 - [K1373](K1373-backfill-stops-writes-within-the-reserve.md): within the store's reserve, `admin upgrade` stops writes
+- [K1374](K1374-paged-list-stops-writes.md): one paged list stops writes once the disk limits the archive
