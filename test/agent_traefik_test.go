@@ -7,7 +7,10 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -72,11 +75,11 @@ func startUDPEchoServer(t *testing.T) string {
 	return server.LocalAddr().String()
 }
 
-// K1383.
+// K1383 and K1441.
 func TestTraefikStopsForwardingAfterTheDeletionOfAUDPRouter(t *testing.T) {
 	c := startSecuredCluster(t)
 	addresses := map[string]string{"dns": testnode.ReserveAddress(t), "ntp": testnode.ReserveAddress(t)}
-	c.startTraefik("entryPoints:\n", fmt.Sprintf("entryPoints:\n  dns: {address: %s/udp}\n  ntp: {address: %s/udp}\n", addresses["dns"], addresses["ntp"]))
+	traefik := c.startTraefik("entryPoints:\n", fmt.Sprintf("entryPoints:\n  dns: {address: %s/udp}\n  ntp: {address: %s/udp}\n", addresses["dns"], addresses["ntp"]))
 	isForwarded := func(name string, timeout time.Duration) bool {
 		connection, err := net.Dial("udp", addresses[name])
 		require.NoError(t, err)
@@ -88,15 +91,22 @@ func TestTraefikStopsForwardingAfterTheDeletionOfAUDPRouter(t *testing.T) {
 		return err == nil
 	}
 	for name := range addresses {
-		c.runScript(exitSuccess, fmt.Sprintf("tidemark put %s%[2]s.yml 'udp: {routers: {%[2]s: {entryPoints: [%[2]s], service: %[2]s}}, "+
+		c.runScript(exitSuccess, fmt.Sprintf("tidemark put %s%[2]s.yml 'udp\t: {routers: {\"!%[2]s\": {entryPoints: [%[2]s], service: %[2]s}}, "+
 			"services: {%[2]s: {loadBalancer: {servers: [{address: %[3]s}]}}}}'", traefikPrefix, name, startUDPEchoServer(t)))
 	}
 	c.waitUntilConfirmed()
-	for _, name := range []string{"dns", "ntp"} {
-		require.True(t, isForwarded(name, progressTimeout), name)
-		c.runScript(exitSuccess, "tidemark "+revokeInTraefik(name)+" --wait-fleet")
-		require.False(t, isForwarded(name, time.Second), name)
-	}
+	require.True(t, isForwarded("dns", progressTimeout))
+	c.runScript(exitSuccess, "tidemark "+revokeInTraefik("dns")+" --wait-fleet")
+	require.False(t, isForwarded("dns", time.Second))
+	require.True(t, isForwarded("ntp", progressTimeout))
+
+	agent := traefik.agent
+	agent.stopProcess(syscall.SIGKILL)
+	require.NoError(t, os.RemoveAll(agent.arguments[slices.Index(agent.arguments, "--output-dir")+1]))
+	c.runScript(exitSuccess, "tidemark "+revokeInTraefik("ntp"))
+	agent.startProcess().waitUntilReady()
+	c.waitUntilConfirmed()
+	require.False(t, isForwarded("ntp", time.Second))
 }
 
 // K1383. The reload command's own UDP router has no entry point here.

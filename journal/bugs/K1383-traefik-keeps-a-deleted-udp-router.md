@@ -6,7 +6,7 @@
 
 **Cause.** Traefik keeps the handler of a UDP entry point for which the new configuration has no router.
 
-**Fix.** While the files have a `udp` section, and for one load afterwards, `reload-traefik` adds a router without servers to every UDP entry point. Of an entry point's routers Traefik uses the one with the greatest name, and this one's starts with `!`.
+**Fix.** While the files have a `udp` section, for one load afterwards, and at the first load in an output directory, `reload-traefik` adds a router without servers to every UDP entry point. Of an entry point's routers Traefik uses the one with the greatest name, and this one's starts with `!`.
 
 **Rejected.** Failing the confirmations until Traefik restarts. That needs state about Traefik's process, and leaves the revocation unenforced.
 

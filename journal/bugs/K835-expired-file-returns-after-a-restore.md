@@ -28,7 +28,7 @@ If the first copy takes longer, such a key lacks its file until then, as it woul
 An agent that finds an overdue file now copies the deadline to its modification time, and resets that if the key has a new TTL. A tester found that any switch reset it, as for the expiry of another file (K1384); now only another deadline does. `files.TestOverdueFileKeepsItsDeadlineAfterARead` shows both.
 
 **Fifth fix.** A read erases the access time under `strictatime`, and under `relatime` from a day after it. The agent now also stores the deadline in the extended attribute `user.tidemark.deadline`, and reads it if the times have none.
-That costs about eight system calls for each written file with a TTL. The agent makes the file writable meanwhile; if it is killed just then, the next process takes the key for a permanent one until its first view.
+That costs about eight system calls for each written file with a TTL. The file must be writable meanwhile, which caused [K1442](K1440-K1442-gaps-in-the-fixes-of-files-and-traefik.md).
 
 **What remains.** A file system without extended attributes, such as a tmpfs before Linux 6.6, still has only the access time. A separate file of deadlines would cover it, but each switch would have to write and sync it, and a name in the tree could collide with a key.
 

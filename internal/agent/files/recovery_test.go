@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -259,6 +260,31 @@ func TestDeadlineOfAFileOutlastsARead(t *testing.T) {
 		require.True(t, records.GetRecord("ban").HasLease)
 		require.Equal(t, deadline, records.GetRecord("ban").TTLDeadline)
 	}
+}
+
+// K1442. The process can be killed at any moment of a switch.
+func TestRenewedFileNeverAppearsPermanent(t *testing.T) {
+	d := openTestDirectory(t, t.TempDir())
+	require.NoError(t, d.switchTree(newBanSnapshot(1)))
+	file, err := d.root.Open("current/ban")
+	require.NoError(t, err)
+	defer file.Close()
+	var isDone, hasAppearedPermanent atomic.Bool
+	var observer sync.WaitGroup
+	observer.Go(func() {
+		for !isDone.Load() {
+			if info, err := file.Stat(); err != nil || !newFileRecord("ban", info).HasLease {
+				hasAppearedPermanent.Store(true)
+			}
+		}
+	})
+	for deadline := int64(2); deadline < 5000 && err == nil; deadline++ {
+		err = saveDeadlineAttribute(d.root, "current/ban", deadline)
+	}
+	isDone.Store(true)
+	observer.Wait()
+	require.NoError(t, err)
+	require.False(t, hasAppearedPermanent.Load())
 }
 
 // K835.

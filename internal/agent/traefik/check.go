@@ -35,6 +35,8 @@ const (
 var (
 	loadedExtensions = []string{".yml", ".yaml", ".toml"}
 	rootNames        = []string{"http", "tcp", "udp", "tls"}
+	// referenceFieldNames are the fields of an object or a chain that hold names.
+	referenceFieldNames = []string{"service", "middlewares", "entrypoints", "parentrefs"}
 )
 
 // objectID names a router, a service, a middleware or the like. root and kind are in lower case, because Traefik ignores their case.
@@ -77,7 +79,7 @@ func CheckFiles(directory string) error {
 		return nil
 	})
 	for index := 0; index < len(ids) && err == nil; index++ {
-		err = cmp.Or(checkReferences(ids[index], definitions), checkServers(ids[index], definitions[ids[index]]))
+		err = cmp.Or(checkFields(ids[index], definitions[ids[index]]), checkReferences(ids[index], definitions), checkServers(ids[index], definitions[ids[index]]))
 	}
 	return err
 }
@@ -332,6 +334,22 @@ func listObjects(document any) map[objectID]any {
 	return objects
 }
 
+// checkFields returns an error if Traefik would ignore a field of object, such as a list of names that is written as a mapping.
+func checkFields(id objectID, object definition) error {
+	for _, fields := range []map[string]any{getFields(object.value), getFields(getField(object.value, "chain"))} {
+		for name, value := range fields {
+			if err := checkLetterCase(fields, name); err != nil {
+				return fmt.Errorf("%.60s in %.60q %w", id, object.filePath, err)
+			}
+			hasMapping := slices.ContainsFunc(listElements(value), func(element any) bool { return len(getFields(element)) > 0 })
+			if hasMapping && slices.Contains(referenceFieldNames, strings.ToLower(name)) {
+				return fmt.Errorf("%.60s in %.60q has a mapping in %s, which Traefik ignores", id, object.filePath, name)
+			}
+		}
+	}
+	return nil
+}
+
 // checkReferences returns an error if id is a router that names a missing service or middleware of the file provider.
 func checkReferences(id objectID, definitions map[objectID]definition) error {
 	if id.kind != "routers" {
@@ -341,9 +359,6 @@ func checkReferences(id objectID, definitions map[objectID]definition) error {
 	for _, field := range slices.Sorted(maps.Keys(fields)) {
 		kind := map[string]string{"service": "services", "middlewares": "middlewares"}[strings.ToLower(field)]
 		for _, reference := range listElements(fields[field]) {
-			if kind != "" && len(getFields(reference)) > 0 {
-				return fmt.Errorf("%.60s in %.60q has a mapping in %s, which Traefik ignores", id, definitions[id].filePath, field)
-			}
 			name, isText := reference.(string)
 			target := objectID{id.root, kind, strings.TrimSuffix(name, "@file")}
 			if _, exists := definitions[target]; kind != "" && isText && !exists && !strings.ContainsAny(target.name, "@,") {

@@ -59,6 +59,12 @@ func TestFileThatTraefikWouldSkipIsNamed(t *testing.T) {
 		{"b.yml", "http: {routers: {b: {}}}\nHTTP: {routers: {c: {}}}", `both "HTTP" and "http"`},
 		{"b.yml", "http: {routers: {b: {}}, Routers: {c: {}}}", `both "Routers" and "routers"`},
 		{"b.yml", "tcp: {services: {b: {loadBalancer: {servers: [{url: 'db:5432'}]}}}}", "invalid server"},
+		{"b.yml", "http: {routers: {b: {service: shop, entryPoints: {secure: }}}}", "mapping in entryPoints"}, // K1440.
+		{"b.yml", "http: {routers: {b: {service: shop, parentRefs: [admin: ]}}}", "mapping in parentRefs"},
+		{"b.yml", "http: {services: {b: {middlewares: {office: }}}}", "mapping in middlewares"},
+		{"b.yml", "http: {middlewares: {b: {chain: {middlewares: [office: ]}}}}", "mapping in middlewares"},
+		{"b.yml", "http: {routers: {b: {middlewares: [office], Middlewares: [office]}}}", `both "Middlewares" and "middlewares"`},
+		{"b.yml", "http: {middlewares: {b: {chain: {middlewares: [office]}}, c: {plugin: {p: {middlewares: {a: b}}}}}}", ""},
 		{"b.yml", "http: [", `"z/b.yml" is invalid`},
 		{"b.yml", "tcp: {routers: {b: {service: shop}}}", "missing tcp.services.shop"},
 		{"b.yml", "http: {routers: {b: {service: shop, middlewares: [office, home]}}}", "missing http.middlewares.home"},
