@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 // newSettledCluster is newWideAreaCluster once every follower has qualified as successor.
@@ -343,4 +345,21 @@ func TestExtensionThatArrivesOutOfOrderIsTakenWhole(t *testing.T) {
 		m.Receive(&Append{Epoch: NoWriterEpoch, Batch: b})
 	}
 	require.Equal(t, unsaved[2].GetPosition(), m.log.getLast())
+}
+
+func TestSplitVoteAfterFailedElectionsEndsWithinTwoSeconds(t *testing.T) {
+	c := newSettledCluster(t)
+	c.stopVoters("AB")
+	// The first two elections fail at once, and double the timeout of the third, in which C and D split the vote.
+	for range 3 {
+		for _, v := range c.getVoters("CD") {
+			v.machine.becomeCandidate(nil)
+		}
+	}
+	var err error
+	if outage := c.measureOutage(15 * time.Second); outage > 2*time.Second {
+		require.Less(t, outage, 5*time.Second)
+		err = fmt.Errorf("no write was saved for %v", outage)
+	}
+	knownbug.ExpectFailure(t, "K1421", err, "no write was saved")
 }
