@@ -14,12 +14,20 @@ type diskFailure struct {
 	failedAt time.Duration
 }
 
-// GetDiskError returns the error of Run's latest failed maintenance, if that is recent.
+// GetDiskError returns the error of Run's latest failed maintenance or of ApplySigned's latest refusal, if that is recent.
 func (m *maintainer) GetDiskError() error {
 	if failure := m.diskFailure.Load(); failure != nil && m.options.Clock.GetElapsed()-failure.failedAt < diskErrorLifetime {
 		return failure.err
 	}
 	return nil
+}
+
+// reportRefusal makes GetDiskError return err. It logs only the first of successive failures.
+func (m *maintainer) reportRefusal(err error) {
+	if m.GetDiskError() == nil {
+		m.options.Logger.Error("the store refuses batches", "error", err)
+	}
+	m.diskFailure.Store(&diskFailure{err: err, failedAt: m.options.Clock.GetElapsed()})
 }
 
 // ProbeDisk writes and removes a file. GetDiskError reports a failure too.

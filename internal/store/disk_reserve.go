@@ -29,11 +29,18 @@ const (
 // It checks the cluster ID, the hash chain and the state digest first (I8);
 // after an error nothing has changed. It touches the disk only if Maintain has fallen
 // Options.MaxBacklogLength segments behind, or to restore the reserve if b begins a segment.
-func (s *Store) Apply(b batch.Batch) error { return s.ApplySigned(b, nil) }
+func (s *Store) Apply(b batch.Batch) error {
+	if err := s.restoreReserve(&s.buffers.log); err != nil {
+		return err
+	}
+	return s.verifyAndApply(b, nil)
+}
 
 // ApplySigned is Apply for a batch whose signature the caller has verified. GetProof then returns it.
+// GetDiskError also reports its refusal for lack of space, because a feed only retries (K1430).
 func (s *Store) ApplySigned(b batch.Batch, signature *signing.Signature) error {
 	if err := s.restoreReserve(&s.buffers.log); err != nil {
+		s.reportRefusal(err)
 		return err
 	}
 	return s.verifyAndApply(b, signature)

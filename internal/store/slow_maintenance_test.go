@@ -163,8 +163,10 @@ func TestSignedBatchesRespectTheReserve(t *testing.T) {
 		err = f.ApplySigned(nextBatch, nil)
 	}
 	require.ErrorIs(t, err, syscall.ENOSPC)
+	require.ErrorIs(t, f.GetDiskError(), syscall.ENOSPC, "K1430")
 	f.clock.Advance(2 * time.Minute)
 	require.NoError(t, f.ApplySigned(nextBatch, nil))
+	require.NoError(t, f.GetDiskError())
 }
 
 // K1373: the backfill frees no space, so a batch must not wait for it.

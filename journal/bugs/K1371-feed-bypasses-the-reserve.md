@@ -6,7 +6,7 @@
 
 **Cause.** `Store.Apply` restored the reserve, but the feed calls `ApplySigned`, which `Store` inherited from the embedded `applier`. The two changes were written in parallel.
 
-**Fix.** Both are methods of `Store`, and the `applier` exports neither.
+**Fix.** Both are methods of `Store` that restore the reserve, and the `applier` exports neither.
 
 **Cost.** That of K1073, now on replicas too: one that is within its reserve lags while it frees space.
 
