@@ -6,8 +6,9 @@
 
 **Cause.** An agent that has activated nothing has index 0, so the least pending index was 1 during every start.
 
-**Fix.** Such an agent counts from the batch at which the voter first saw its current row.
+**Fix.** Such an agent counts from the batch at which the voter first saw its row.
+The first version counted from each change of the row. A reviewer showed that an OPA in a restart loop then raised no alert (K1443), so a change keeps that batch while the agent has activated nothing.
 
-**Cost.** 8 bytes for each agent on a voter. An agent that never activates anything, and registers again more often than every 2 minutes, no longer raises the alert.
+**Cost.** 8 bytes for each agent on a voter.
 
 **Test.** `agenthost.TestStartingAgentIsPendingSinceItsRegistration`.

@@ -43,7 +43,7 @@ type agentRow struct {
 	host *host
 	// addedVersion is the version of the cluster state in which this node first saw a row with the key, or the row that it has replaced under another owner.
 	version, addedVersion uint64
-	// seenIndex is that of the head at which this node first saw this version of the row.
+	// seenIndex is that of the head at which this node first saw this version of the row, or an earlier one since which the agent has activated nothing.
 	seenIndex uint64
 }
 
@@ -80,6 +80,9 @@ func (t *PositionTable) getHosts() *hostTable {
 		previous := table.agents[key]
 		if previous != nil {
 			row.addedVersion = previous.addedVersion
+			if group, isCovered := previous.getGroup(); !previous.IsExpired() && (!isCovered || group.GetIsLagging() && group.Index == 0) {
+				row.seenIndex = previous.seenIndex
+			}
 			table.removeAgent(previous)
 		}
 		if addedVersion, isRenamed := removedVersions[peerpb.TrimAgentOwner(key)]; isRenamed {

@@ -502,6 +502,11 @@ func TestStartingAgentIsPendingSinceItsRegistration(t *testing.T) {
 	c.requireResult("a/1", "waiting, starting lagging")
 	require.Equal(t, startingIndex, c.getTable().ListAgents().OldestPendingIndex)
 
+	starting.sendReport(&api.AgentReport{ConsumerCount: new(uint32(2))}) // K1443: its OPA restarts, which changes its row.
+	c.settle()
+	c.requireResult("a/1", "waiting, starting lagging")
+	require.Equal(t, startingIndex, c.getTable().ListAgents().OldestPendingIndex)
+
 	starting.activateHead()
 	stalled.activateHead()
 	c.requireResult("a/1", "complete")
