@@ -27,7 +27,7 @@ Round it up: with too short a DURATION, keys are served after their time.`,
 		if *outage <= 0 {
 			return newUsageError("--outage is %v, expected the positive duration for which the cluster saved no writes", *outage)
 		}
-		return callAdmin(command.Context(), flags, func(ctx context.Context, voters peerpb.AdminClient) error {
+		return callAdminShownBy(command.Context(), flags, "status", func(ctx context.Context, voters peerpb.AdminClient) error {
 			response, err := voters.ResumeTTLs(ctx, &peerpb.ResumeTTLsRequest{OutageNanos: int64(*outage)})
 			if err != nil {
 				return err

@@ -59,7 +59,7 @@ On a terminal, the command asks for that. It then waits until every node has app
 		if err != nil {
 			return err
 		}
-		err = callAdmin(command.Context(), flags, func(ctx context.Context, voters peerpb.AdminClient) error {
+		err = callAdminShownBy(command.Context(), flags, "status", func(ctx context.Context, voters peerpb.AdminClient) error {
 			response, err := voters.Upgrade(ctx, &peerpb.UpgradeRequest{FormatVersion: batch.LatestFormatVersion})
 			if err != nil {
 				return err

@@ -107,7 +107,7 @@ you have repeated every withdrawal and revocation that is newer than the backup.
 	}
 	flags := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		return callAdmin(command.Context(), flags, func(ctx context.Context, voters peerpb.AdminClient) error {
+		return callAdminShownBy(command.Context(), flags, "admin permissions show", func(ctx context.Context, voters peerpb.AdminClient) error {
 			change, err := voters.ApproveAccess(ctx, &peerpb.ApproveAccessRequest{})
 			if err != nil {
 				return err

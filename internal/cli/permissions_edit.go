@@ -132,7 +132,7 @@ func (f *policyChangeFlags) applyGrants(ctx context.Context, target *access.Gran
 
 func saveEdits(ctx context.Context, flags *clientFlags, edits []access.Edit) (savedCount int, _ error) {
 	for i, edit := range edits {
-		err := callAdmin(ctx, flags, func(ctx context.Context, voters peerpb.AdminClient) error {
+		err := callAdminShownBy(ctx, flags, "admin permissions show", func(ctx context.Context, voters peerpb.AdminClient) error {
 			_, err := voters.ReplaceGrants(ctx, &peerpb.ReplaceGrantsRequest{Edit: sequencer.EncodeGrantEdit(edit)})
 			return err
 		})

@@ -36,7 +36,7 @@ type policyChangeReport struct {
 // changePolicy calls saveChange with a voter, and then waits until the fleet enforces the change.
 func (f *policyChangeFlags) changePolicy(report policyChangeReport, saveChange func(context.Context, peerpb.AdminClient) (*peerpb.PolicyChange, error)) error {
 	var change *peerpb.PolicyChange
-	err := callAdmin(f.command.Context(), f.clientFlags, func(ctx context.Context, voters peerpb.AdminClient) (err error) {
+	err := callAdminShownBy(f.command.Context(), f.clientFlags, "admin permissions show", func(ctx context.Context, voters peerpb.AdminClient) (err error) {
 		change, err = saveChange(ctx, voters)
 		return err
 	})

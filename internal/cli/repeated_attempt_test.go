@@ -115,6 +115,22 @@ func TestApplyRepeatsAConflictAfterTheSearchTimeout(t *testing.T) {
 	require.Contains(t, shell.runCommand("admin permissions show", "", exitSuccess), "contractor")
 }
 
+// K1411.
+func TestUnknownChangeOfPermissionsAdvisesToShowThem(t *testing.T) {
+	shell := startVoterShell(t)
+	proxy := startAdminProxy(t, shell.endpoint, func(method string, callVoter func() error) error {
+		if strings.Contains(method, "/Get") {
+			return callVoter()
+		}
+		return status.Error(codes.DeadlineExceeded, "the proxy has no response")
+	})
+	for _, commandLine := range []string{buildApplyCommand(t, contractorGrant), "admin permissions grant --client contractor --read a/"} {
+		var output strings.Builder
+		require.Equal(t, exitUnknown, Run(proxy.buildArguments(commandLine+withoutTLSFlags), nil, io.Discard, &output), &output)
+		require.Contains(t, output.String(), "tidemark admin permissions show shows whether")
+	}
+}
+
 func TestRepeatAfterLostResponseUndoesNoSetting(t *testing.T) {
 	shell := startVoterShell(t)
 	for index, setting := range []string{"max-staleness", "max-staleness --prefix access/", "member-timeout"} {

@@ -682,6 +682,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1372](K1372-abandon-flag-skips-the-mixed-check.md): beside a voter of 0.4.0, `--abandon-history` for a dead voter also loses a running one's history
 - [K1373](K1373-backfill-stops-writes-within-the-reserve.md): within the store's reserve, `admin upgrade` stops writes
 - [K1374](K1374-paged-list-stops-writes.md): one paged list stops writes once the disk limits the archive
+- [K1411](K1411-unknown-outcome-advises-the-wrong-command.md): after an unknown change of permissions, the CLI advises `admin voters`
 - [K1440 to K1442](K1440-K1442-gaps-in-the-fixes-of-files-and-traefik.md): a killed agent makes a temporary file permanent, and two gaps in the checks of Traefik
 - [K1421](K1421-split-vote-waits-for-a-doubled-timeout.md): a split vote waits for a timeout that earlier elections have doubled (open)
 - [K1430](K1430-replica-hides-a-refused-batch.md): a paged list stops a replica's feed, and the replica reports no cause
