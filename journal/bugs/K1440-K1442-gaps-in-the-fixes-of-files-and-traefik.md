@@ -4,8 +4,10 @@
 
 | Bug | How it showed | Cause | Fix | Test |
 |---|---|---|---|---|
-| K1442 | Beside 500 renewed keys, the fifth SIGKILL left a file that the restarted, cut-off agent never removed | The agent made the file writable to set its attribute, and that mode means a permanent key | It also sets the owner's execute bit meanwhile, which means a temporary key | `files.TestRenewedFileNeverAppearsPermanent` |
+| K1442 | Beside 500 renewed keys, the fifth SIGKILL left a file that the restarted, cut-off agent never removed | The agent made the file writable to set its attribute, and that mode means a permanent key | It also sets the sticky bit meanwhile, which means a temporary key | `files.TestRenewedFileNeverAppearsPermanent` |
 | K1440 | A mapping in a chain's or a service's `middlewares`, or in `entryPoints`, was confirmed and ignored. So was one of `middlewares` and `Middlewares` | The check covered only two fields of a router | It covers the lists of names of every object and chain, and the letter case of their fields | `traefik.TestFileThatTraefikWouldSkipIsNamed` |
 | K1441 | A deleted UDP router kept forwarding if a tab had followed `udp`, or the output directory was removed. A router named `!dns` never forwarded | The pattern lacked tabs, an absent flag meant that Traefik had no UDP router, and `!dns` sorts before the command's router | The pattern has all white space, only a present flag means that, and the name starts with `!` and a space | `test.TestTraefikStopsForwardingAfterTheDeletionOfAUDPRouter` |
 
-**Cost.** A Traefik without a UDP entry point logs one error at the first load in each output directory. A permanent file that another program makes executable counts as temporary for the next process, until its first view.
+**Cost.** A Traefik without a UDP entry point logs one error at the first load in each output directory.
+
+**Failed attempt (K1444).** The first fix of K1442 used the owner's execute bit. The reviewer showed that a restarted agent then removed a permanent key's file after `chmod -R 755`. `files.TestExecutableFileOfAPermanentKeyStaysPermanent` covers that.

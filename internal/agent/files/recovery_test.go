@@ -262,6 +262,16 @@ func TestDeadlineOfAFileOutlastsARead(t *testing.T) {
 	}
 }
 
+// K1444.
+func TestExecutableFileOfAPermanentKeyStaysPermanent(t *testing.T) {
+	d := openTestDirectory(t, t.TempDir())
+	require.NoError(t, d.switchTree(newBanSnapshot(1)))
+	require.NoError(t, d.root.Chmod("current/lasting", 0o755))
+	records, err := readRecords(d.root, d.currentPath)
+	require.NoError(t, err)
+	require.False(t, records.GetRecord("lasting").HasLease)
+}
+
 // K1442. The process can be killed at any moment of a switch.
 func TestRenewedFileNeverAppearsPermanent(t *testing.T) {
 	d := openTestDirectory(t, t.TempDir())

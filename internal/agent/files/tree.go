@@ -29,8 +29,9 @@ const (
 	// temporaryFileMode tells the next process which keys have a TTL or a lease. The access time of such a file is the end of its TTL.
 	temporaryFileMode = 0o444
 	ownerWriteMode    = 0o200
-	// ownerExecuteMode marks a temporary file while it is writable, which a change of its extended attribute requires.
-	ownerExecuteMode = 0o100
+	// attributeChangeMode is added to a temporary file during a change of its extended attribute, which requires write permission.
+	// The sticky bit means nothing for a file, so no other program sets it.
+	attributeChangeMode = ownerWriteMode | fs.ModeSticky
 	// deadlineMark is added to that end, which is in whole milliseconds. It tells a past deadline from the time of a read.
 	deadlineMark = 835_357 * time.Nanosecond
 	// deadlineAttributeName is the extended attribute that also holds that end, in decimal milliseconds. No read replaces it.
@@ -210,7 +211,7 @@ func saveDeadlineAttribute(root *os.Root, filePath string, ttlDeadline int64) er
 	if savedDeadline, isSupported := readDeadlineAttribute(file); err != nil || !isSupported || savedDeadline == ttlDeadline {
 		return err
 	}
-	isWritable := file.Chmod(info.Mode()|ownerWriteMode|ownerExecuteMode) == nil
+	isWritable := file.Chmod(info.Mode()|attributeChangeMode) == nil
 	if unix.Fsetxattr(int(file.Fd()), deadlineAttributeName, strconv.AppendInt(nil, ttlDeadline, 10), 0) != nil {
 		_ = unix.Fremovexattr(int(file.Fd()), deadlineAttributeName) // It may be that of an earlier version.
 	}
@@ -227,7 +228,7 @@ func markOverdueFile(root *os.Root, treePath string, record *recordset.Record) {
 
 // newFileRecord returns the record of a file without its value. TTLDeadline is 0 if the access time may be that of a read.
 func newFileRecord(key string, info fs.FileInfo) *recordset.Record {
-	record, accessTime := &recordset.Record{Key: key, HasLease: info.Mode()&(ownerWriteMode|ownerExecuteMode) != ownerWriteMode}, time.Unix(info.Sys().(*syscall.Stat_t).Atim.Unix())
+	record, accessTime := &recordset.Record{Key: key, HasLease: info.Mode()&attributeChangeMode != ownerWriteMode}, time.Unix(info.Sys().(*syscall.Stat_t).Atim.Unix())
 	switch {
 	case !record.HasLease:
 	case hasDeadlineMark(accessTime) || accessTime.After(time.Now()):
