@@ -76,7 +76,7 @@ var agentMutations = []mutation{
 		[]edit{{agentQuotaFile, "change.Table != clusterstate.Agents", "true"}},
 		"voter/sequencer.TestWriterLimitsTheRowsOfAgents"},
 	{"agents: remove a running one",
-		[]edit{{"replica/roster/host_removal.go", "state == AgentSilent || state == AgentExpired", "true"}},
+		[]edit{{"replica/roster/host_removal.go", "state == AgentSilent || state == AgentExpired", "state == AgentSilent || true"}},
 		hostTest + "RemovalTakesOnlySilentAgents"},
 	{"agents: deliver from before the registration",
 		[]edit{{agentMachineFile, " && m.state.Index >= a.registrationIndex", ""}},

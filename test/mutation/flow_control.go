@@ -100,6 +100,6 @@ var flowControlMutations = []mutation{
 	{
 		"flow: keep a node's window at its first size",
 		[]edit{{sendWindowFile, "windowGain = 0.5", "windowGain = 0"}},
-		"testing/sim.TestOverloadOfAThrottledWriterLeavesNoWriteUnknown",
+		"testing/sim.TestOverloadKeepsTheSavedRateAndRefusesTheExcess",
 	},
 }

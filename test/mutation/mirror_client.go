@@ -38,7 +38,7 @@ var mirrorClientMutations = []mutation{
 	{
 		"mirror client: count a lease from its arrival",
 		[]edit{{mirrorStreamFile, "s.leaseEnd, sendTime+", "s.leaseEnd, now+"}},
-		mirrorSeedsTest,
+		"mirror.TestLeaseCountsFromTheHeartbeat",
 	},
 	{
 		"mirror client: stay live without a renewal",
