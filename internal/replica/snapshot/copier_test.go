@@ -11,6 +11,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
 	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 // startLateJoiner starts the copy of a joiner that lacks its source's newest batchCount batches, and returns once the copy is blocked.
@@ -54,6 +55,16 @@ func TestCopyCompletesWithoutASubscription(t *testing.T) {
 	})
 }
 
+// honestSource fails the test if the copier takes it for a forger (K1331).
+type honestSource struct {
+	singleSource
+	t *testing.T
+}
+
+func (s honestSource) RecordForgery(_ *peerpb.Peer, err error) {
+	s.t.Errorf("a damaged value counts as forged: %v", err)
+}
+
 func TestCopyRefusesACorruptValueAndItsSourceFindsIt(t *testing.T) {
 	runWithJoiner(t, 10, 1000, func(t *testing.T, f *transferFixture) {
 		for range 2 { // The newest log segment stays in memory.
@@ -62,7 +73,9 @@ func TestCopyRefusesACorruptValueAndItsSourceFindsIt(t *testing.T) {
 			require.NoError(t, f.filled.Apply(f.journal.Seal(nil)))
 		}
 		require.NoError(t, f.sourceDisk.FlipBit("store/0000000001.log", 8*700)) // That is in the first value.
-		go f.newCopier(0).Run(t.Context())
+		copier := f.newCopier(0)
+		copier.options.Topology = honestSource{f.source, t}
+		go copier.Run(t.Context())
 		time.Sleep(4 * maxJournalSilence)
 		require.EqualValues(t, 1, f.filled.GetStats().CorruptValueCount)
 		require.EqualValues(t, 1, f.joiner.GetHead().MissingCount)
