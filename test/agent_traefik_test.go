@@ -142,11 +142,13 @@ func TestTraefikClosesTheConnectionsOfADeletedTCPRouter(t *testing.T) {
 	knownbug.ExpectFailure(t, "K1382", err, "reaches the backend")
 }
 
-// K1387.
+// K1387 and K1445.
 func TestFileThatDisablesAnotherProvidersRouterFailsTheConfirmation(t *testing.T) {
 	c := startSecuredCluster(t)
 	provider := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		_, _ = io.WriteString(w, `{"http": {"routers": {"unrelated": {"rule": "Invalid", "service": "noop@internal"},
+			"secure": {"rule": "Host(\"secure.invalid\")", "service": "noop@internal", "tls": {}},
+			"warned": {"rule": "Path(\"/warned\")", "service": "noop@internal", "middlewares": ["office@file"], "entryPoints": ["web", "unknown"]},
 			"admin": {"rule": "Path(\"/admin\")", "service": "noop@internal", "middlewares": ["office@file"]}}}}`)
 	}))
 	t.Cleanup(provider.Close)
@@ -155,6 +157,8 @@ func TestFileThatDisablesAnotherProvidersRouterFailsTheConfirmation(t *testing.T
 	traefik := c.startTraefik("providers:\n", "providers:\n  http: {endpoint: '"+provider.URL+"', pollInterval: 1s}\n")
 	testnode.WaitUntil(t, "Traefik has the other provider's router", func() bool { return traefik.getDecision("admin") == "allow" })
 	c.allowUsers("alice")
+	c.requireRejected("put "+traefikPrefix+"tls.yml 'tls: {options: {default: {clientAuth: {clientAuthType: Invalid}}}}'", "secure@http")
+	c.runScript(exitSuccess, "tidemark "+revokeInTraefik("tls")+" --wait-fleet")
 	c.requireRejected(fmt.Sprintf(putFormat, "10.1.0/16"), "admin@http")
 	c.requireRejected(revokeInTraefik("office"), "admin@http")
 }

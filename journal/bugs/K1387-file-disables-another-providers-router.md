@@ -7,6 +7,7 @@
 **Cause.** `reload-traefik` read only the errors of the file provider's routers.
 
 **Fix.** It also reads those of every router that names an object of the files, which includes a deleted one.
+A reviewer found that invalid default TLS options disable a router that names no such object (K1445), and that a mere warning failed every confirmation. So such a router counts only if it is disabled, and then also for its TLS options.
 
 **Cost.** Such a router fails the confirmations even if its error has another cause. Telling the causes apart would need five more requests at each reload.
 
