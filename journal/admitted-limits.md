@@ -74,7 +74,7 @@ A reviewer who had written none of the arguments for L1, L3, L7, L9, W1, W3, W4,
 | P2 | The full size had never run | [It has run](time-at-full-size.md). Nine joins in 10 minutes are far fewer than 400 an hour, so that rate is **not settled** at the full size |
 | P3 | Fifteen speed targets are missed | Still missed or not measured again. They are targets, and [the manual](../docs/performance.md) gives each verdict |
 | P4 | An archive that the disk limits is copied without end | Fixed: [K761](bugs/K761-archive-copies-removed-files-again.md) |
-| P5 | In an overload, throughput falls and regions get unequal shares | **Not settled.** [K869](bugs/K869-lagging-node-refuses-writes.md), [K998](bugs/K998-step-beside-pauses-is-refused.md) and [K1000](bugs/K1000-returning-region-limits-all-writes.md) remove false overloads. [The shares](flow-control.md) in a real one were not measured again |
+| P5 | In an overload, throughput falls and regions get unequal shares | Improved, and **not settled**: it is target T18, which is still missed. In three alternating runs, later steps saved 81 to 86% of the best one, and the slowest region got 15 to 58% of an equal share. For 0.4.0 that was 47 to 77% and 4 to 44% |
 | P6 | A stale notice takes over 2 s on busy cores | [K1170](bugs/K1170-replicas-miss-the-notice-of-an-election.md) and [K1171](bugs/K1171-mirror-of-a-paused-node-has-no-margin.md) widen the margins. Starved cores [still delay it](flaky-tests.md) |
 | P7 | Dead mirrors of over 64 prefixes delay other keys' confirmations | Open: [K1237](bugs/K1237-merged-prefixes-delay-other-keys.md) |
 | P8 | A watch at the oldest etcd revision is "compacted" | No promise breaks: it is an error that etcd clients handle, and [the manual](../docs/etcd.md) lists it ([K119](bugs/K119-current-revision-is-compacted.md)) |
@@ -84,22 +84,22 @@ A reviewer who had written none of the arguments for L1, L3, L7, L9, W1, W3, W4,
 | P12 | Records call fixed bugs open, and the manual has superseded figures | The records of [K334](bugs/K334-late-upgrade-with-an-earlier-release.md) and [K369](bugs/K369-proxy-gets-http1.md) are corrected. [The manual](../docs/performance.md) names the commit of its figures |
 | | **Tests** | |
 | T1 | The exhaustive search with reverts fails its durability check | Fixed, in the checker: [K851](bugs/K851-search-forgets-a-reverted-copy.md) |
-| T2 | The large searches, `-full`, the soak test and the applications are opt-in | **Not settled.** Only the search with reverts has [a result on this release](long-test-runs.md) |
+| T2 | The large searches, `-full`, the soak test and the applications are opt-in | They still are. The [longer runs](long-test-runs.md) have results on this release, except for the soak test, the applications, and the large searches without reverts |
 | T3 | Five recovery seeds fail | Fixed, in the simulated operator and its timeout: [K815](bugs/K815-simulated-operator-uses-up-the-recovery-timeout.md), [K670](bugs/K670-simulator-false-alarms-after-a-revert.md). Both changes were [reviewed](second-reading.md#the-repeated-fault-and-the-held-moves) |
 | T4 | `TestTree` misses its bound with some new seeds | One cause is fixed: [K1173](bugs/K1173-relay-stays-with-a-later-region.md). The other is open: [K1292](bugs/K1292-late-replicas-stay-in-the-tree.md) |
 | T5 | 9 of etcd's 315 tests fail | No promise breaks. Each is a [listed difference](../test/upstream/exceptions.txt) |
 | T6 | The route test ignores one handshake, and skips `GetClusterState` | [Reviewed](second-reading.md#changes-that-had-no-second-reader-and-weakened-checks). The first holds. The second is repaired: [K1291](bugs/K1291-cluster-state-is-exported-before-its-refusal.md) |
 | T7 | The test of a fenced node's revocation had a changed setup | [Reviewed](second-reading.md#changes-that-had-no-second-reader-and-weakened-checks): it is stricter |
-| T8 | Checks of the simulator were loosened | [Reviewed](second-reading.md#changes-that-had-no-second-reader-and-weakened-checks): two are narrowed, and one holds. The 100,000 seeds were not run again |
-| T9 | 13 of 705 mutations survived, without a full run after the repairs | **Not settled.** [Each repair](test-changes.md#thirteen-mutations-that-were-not-caught) was run alone |
+| T8 | Checks of the simulator were loosened | [Reviewed](second-reading.md#changes-that-had-no-second-reader-and-weakened-checks): two are narrowed, and one holds. 100,000 new seeds [have run since](long-test-runs.md) |
+| T9 | 13 of 705 mutations survived, without a full run after the repairs | [A full run](long-test-runs.md) found three more, which are repaired |
 | T10 | The tests of K349 and K359 are weaker, or lacked real processes | [Reviewed](second-reading.md#changes-that-had-no-second-reader-and-weakened-checks): both hold. Two cases with real processes were not repeated |
 | T11 | A longer confirmation timeout, and two serialized packages | [Reviewed](second-reading.md#changes-that-had-no-second-reader-and-weakened-checks): a new test restores the first check, and the second changed no test |
 | T12 | Two reproductions passed only when repeated, and eight cannot finish their setup | K136's [passes again](second-reading.md#changes-that-had-no-second-reader-and-weakened-checks), K47's had failed [in its own setup](independent-check.md), and the eight have [replacements](reproductions.md) |
-| T13 | The independent check omits reverts, forced quorums, replacements, embedding, S3, schemas and scale | **Not settled.** [That check](independent-check.md) is unchanged. Testers covered S3, schemas and scale with other programs |
+| T13 | The independent check omits reverts, forced quorums, replacements, embedding, S3, schemas and scale | [The final check](final-check.md) adds forced quorums, replacements, embedding and schemas. It still omits reverts, S3 and scale, and lists the promises without a record |
 | | **Unexplained observations** | |
-| U1 | One run at 16,000 edits/s refused 70,436 writes with idle cores | **Not settled.** [K998](bugs/K998-step-beside-pauses-is-refused.md) and [K1000](bugs/K1000-returning-region-limits-all-writes.md) have that symptom, but [the run](edits-at-peak.md) kept no metrics |
+| U1 | One run at 16,000 edits/s refused 70,436 writes with idle cores | **Not settled.** It recurs: in alternating runs of 18 s at that rate, 0.4.0 refused 105,288, 0 and 0 writes. c0502d1a refused 0 and 65,003, and its third run was stopped after 110 s, during its joins. The rate is near the limit of one machine, and the cores were not recorded |
 | U2 | A replica fell 46 s behind, and recovered slowly | The suspected cause is fixed: [K867](bugs/K867-lagging-replica-gets-whole-values.md) |
-| U3 | A run with 6M keys refused writes and did not end | **Not settled.** It was not repeated |
+| U3 | A run with 6M keys refused writes and did not end | It did not recur. Three runs of `main --records=6000000 --duration=18s` on c0502d1a refused no write, and ended within 106 s. So did three of 0.4.0 |
 | U4 | The history checker failed for seeds 7802 and 7804 | Both were [errors of the checker](independent-check.md) |
 | U5 | Watches were silent for 2.0 to 3.7 s with six voters | **Not settled.** See [the runs](reproductions.md) |
 | U6 | `watch-idle` with 10,000 Go clients never finished | **Not settled.** [K891](bugs/K891-clients-never-finish-their-handshakes.md) has that symptom, but [the case](mirror-scale.md) was not repeated |

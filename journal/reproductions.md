@@ -16,6 +16,19 @@ The other ten cannot finish their setup:
 
 Each case ran once, although seven depend on timing and are meant to pass five times.
 
+## With format version 5
+
+The cases now number 251, up to K903. 235 ran on 10bfdb47, five at a time on eight cores, and the 16 of overloads ran one at a time. Five do not fit today's design:
+
+| Case | Needs | Replacement, which passes with and without its trigger |
+|---|---|---|
+| K77 | `fleet remove replicas-before-restore` before the approval, which [K844](bugs/K844-restore-runbook-order.md) refuses | A copy with those two lines exchanged |
+| K832 | A confirmation just after the start of an agent without a directory | `experiments/persisted-opa` |
+| K844, K845 | The earlier runbook for a restore | `experiments/restore` |
+| K900, `verify` | The earlier runbook for a lost region | `experiments/runbooks/runbooks.py lost-region` |
+
+Of 93 controls from K816 on, that of K832 has the same setup error. One of K872 failed with ten changes of the writer and no failed put, while other work shared its cores. It passed twice on cores of its own.
+
 ## The history checker
 It records every API under overlapping faults, and shares no code with `tidemark check`. Both sets of runs were on a busy machine, without `--serve-stale`.
 

@@ -149,6 +149,20 @@ func TestStoreAcceptsExcessHistoryUntilItsDiskIsNearlyFull(t *testing.T) {
 	}
 }
 
+// The manual's sizing leaves 150 MiB. The fixture's small segments reduce the reserve by 32 MiB, so it has 32 MiB less.
+func TestStoreWithTheDocumentedFreeSpaceRefusesNoBatch(t *testing.T) {
+	f := newFixture(t, newModel(1), configureDiskUse, func(options *store.Options) {
+		options.GetDiskSpace = func() (vfs.Space, error) { return vfs.Space{TotalSize: 4 << 30, AvailableSize: (150 - 32) << 20}, nil }
+		options.Retention.MinAge = time.Minute
+	})
+	journal, value := batchtest.NewJournal(), f.model.drawBytes(10_000)
+	var err error
+	for applyCount := 0; applyCount < 300 && err == nil; applyCount++ {
+		err = f.ApplySigned(journal.BuildBatch(batchtest.Write{Key: "key", Value: value}), nil)
+	}
+	knownbug.ExpectFailure(t, "K1452", err, "the disk is nearly full")
+}
+
 // K1371: the feed of a replica, or of a voter that catches up, calls ApplySigned.
 func TestSignedBatchesRespectTheReserve(t *testing.T) {
 	f := newFixture(t, newModel(1), configureDiskUse, func(options *store.Options) {
