@@ -159,6 +159,37 @@ func TestFileThatDisablesAnotherProvidersRouterFailsTheConfirmation(t *testing.T
 	c.allowUsers("alice")
 	c.requireRejected("put "+traefikPrefix+"tls.yml 'tls: {options: {default: {clientAuth: {clientAuthType: Invalid}}}}'", "secure@http")
 	c.runScript(exitSuccess, "tidemark "+revokeInTraefik("tls")+" --wait-fleet")
-	c.requireRejected(fmt.Sprintf(putFormat, "10.1.0/16"), "admin@http")
+	c.requireRejected(fmt.Sprintf(putFormat, "10.1.0/16"), "Traefik rejects the middleware", "office@file", "10.1.0/16")
 	c.requireRejected(revokeInTraefik("office"), "admin@http")
+}
+
+// K1450. The entry point adds office@file to every router.
+func TestAnotherProvidersOwnErrorInTraefikDoesNotFailTheConfirmation(t *testing.T) {
+	c := startSecuredCluster(t)
+	provider := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(w, `{"tls": {"options": {"own": {"cipherSuites": ["Invalid"]}}}, "http": {
+			"middlewares": {"own": {"ipAllowList": {"sourceRange": ["Invalid"]}}},
+			"routers": {"invalid-rule": {"rule": "Invalid", "service": "noop@internal"},
+				"missing-middleware": {"rule": "Path(\"/missing\")", "service": "noop@internal", "middlewares": ["missing"]},
+				"invalid-middleware": {"rule": "Path(\"/invalid\")", "service": "noop@internal", "middlewares": ["own"]},
+				"invalid-options": {"rule": "Host(\"secure.invalid\")", "service": "noop@internal", "tls": {"options": "own"}},
+				"admin": {"rule": "Path(\"/admin\")", "service": "noop@internal"}}}}`)
+	}))
+	t.Cleanup(provider.Close)
+	const putFormat = "put " + traefikPrefix + "office.yml 'http: {middlewares: {office: {ipAllowList: {sourceRange: [%s]}}}}'"
+	c.runScript(exitSuccess, "tidemark "+fmt.Sprintf(putFormat, "127.0.0.0/8"))
+	traefik := c.startTraefik("providers:\n", "providers:\n  http: {endpoint: '"+provider.URL+"', pollInterval: 1s}\n",
+		"  web:\n", "  web:\n    http: {middlewares: [office@file]}\n")
+	testnode.WaitUntil(t, "Traefik has the other provider's router", func() bool { return traefik.getDecision("admin") == "allow" })
+	c.runScript(exitSuccess, "tidemark "+fmt.Sprintf(putFormat, "127.0.0.0/9")+" --wait-fleet")
+	c.requireRejected(fmt.Sprintf(putFormat, "10.1.0/16"), "Traefik rejects the middleware", "office@file")
+}
+
+// K1451.
+func TestTraefikWithAnInsecureDashboardNamesTheSetting(t *testing.T) {
+	c := startSecuredCluster(t)
+	c.startTraefik("dashboard: false", "insecure: true")
+	testnode.WaitUntil(t, "the agent names the setting", func() bool {
+		return strings.Contains(c.runScript(exitSuccess, "tidemark fleet"), "api.insecure is set without dashboard: false")
+	})
 }

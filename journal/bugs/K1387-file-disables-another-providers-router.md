@@ -9,8 +9,6 @@
 **Fix.** It also reads those of every router that names an object of the files, which includes a deleted one.
 A reviewer found that invalid default TLS options disable a router that names no such object (K1445), and that a mere warning failed every confirmation. So such a router counts only if it is disabled, and then also for its TLS options.
 
-**Cost.** Such a router fails the confirmations even if its error has another cause. Telling the causes apart would need five more requests at each reload.
-
-**Limit.** A router that reaches an invalid object only through another provider's chain or service is found only if its error names that object.
+**Cost.** Such a router failed the confirmations even if its error had another cause, until [K1450](K1450-unrelated-router-fails-confirmations.md).
 
 **Test.** `test.TestFileThatDisablesAnotherProvidersRouterFailsTheConfirmation`.
