@@ -686,6 +686,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1440 to K1442](K1440-K1442-gaps-in-the-fixes-of-files-and-traefik.md): a killed agent makes a temporary file permanent, and two gaps in the checks of Traefik
 - [K1421](K1421-split-vote-waits-for-a-doubled-timeout.md): a split vote waits for a timeout that earlier elections have doubled (open)
 - [K1430](K1430-replica-hides-a-refused-batch.md): a paged list stops a replica's feed, and the replica reports no cause
+- [K1443](K1443-restarting-opa-raises-no-alert.md): an OPA that rejects every bundle and restarts often raises no alert (fixed in part)
 - [K1450](K1450-unrelated-router-fails-confirmations.md): another provider's own error fails every confirmation
 - [K1451](K1451-dashboard-hides-the-reload-route.md): with `api.insecure`, the reload command names the wrong cause
 - [K1452](K1452-reserve-exceeds-the-documented-space.md): the reserve of the store exceeds the free space that the manual asks for (open)
+- [K1453](K1453-writable-file-loses-its-ttl.md): a file that is made writable while its agent is down loses its TTL (open)

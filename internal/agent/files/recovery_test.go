@@ -262,6 +262,26 @@ func TestDeadlineOfAFileOutlastsARead(t *testing.T) {
 	}
 }
 
+// K1453. Kubernetes adds these permissions to a volume with fsGroup.
+func TestWritableFileOfATemporaryKeyKeepsItsDeadline(t *testing.T) {
+	d := openTestDirectory(t, t.TempDir())
+	deadline := time.Now().Add(time.Hour).UnixMilli()
+	require.NoError(t, d.switchTree(newBanSnapshot(deadline)))
+	readDeadline := func() int64 {
+		records, err := readRecords(d.root, d.currentPath)
+		require.NoError(t, err)
+		return records.GetRecord("ban").TTLDeadline
+	}
+	require.Equal(t, deadline, readDeadline())
+	require.NoError(t, d.switchTree(newBanSnapshot(deadline+1))) // The read may have replaced the access time.
+	require.NoError(t, d.root.Chmod("current/ban", temporaryFileMode|0o660))
+	var err error
+	if actual := readDeadline(); actual != deadline+1 {
+		err = fmt.Errorf("TTLDeadline is %d, expected %d", actual, deadline+1)
+	}
+	knownbug.ExpectFailure(t, "K1453", err, "TTLDeadline is 0,")
+}
+
 // K1444.
 func TestExecutableFileOfAPermanentKeyStaysPermanent(t *testing.T) {
 	d := openTestDirectory(t, t.TempDir())

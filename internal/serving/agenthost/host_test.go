@@ -479,6 +479,29 @@ func TestOldestPendingIndexStaysWhileAnAgentRejectsEachChange(t *testing.T) {
 	require.Equal(t, laggingIndex, c.getTable().ListAgents().OldestPendingIndex)
 }
 
+// K1443. Between an OPA that has activated nothing and its successor, the agent has no consumer and acknowledges the head.
+func TestOldestPendingIndexStaysAcrossTheRestartOfARejectingOPA(t *testing.T) {
+	c := newTestCluster(t)
+	stream := c.addHost().startAgent("opa", "a/")
+	rejectNewChange := func() (pendingIndex uint64) {
+		c.putKey("a/1")
+		stream.sendReport(&api.AgentReport{RejectedIndex: c.head.Index, Problem: "syntax error", ConsumerCount: new(uint32(1))})
+		c.requireResult("a/1", "complete, opa rejecting")
+		return c.getTable().ListAgents().OldestPendingIndex
+	}
+	expectedIndex := rejectNewChange()
+	require.NotZero(t, expectedIndex)
+	require.Equal(t, expectedIndex, rejectNewChange())
+
+	stream.sendReport(&api.AgentReport{Activated: c.getPosition(), ConsumerCount: new(uint32(0))})
+	c.settle()
+	var err error
+	if actualIndex := rejectNewChange(); actualIndex != expectedIndex {
+		err = fmt.Errorf("OldestPendingIndex has changed from %d to %d", expectedIndex, actualIndex)
+	}
+	knownbug.ExpectFailure(t, "K1443", err, "OldestPendingIndex has changed")
+}
+
 // K1390.
 func TestStartingAgentIsPendingSinceItsRegistration(t *testing.T) {
 	c := newTestCluster(t)
