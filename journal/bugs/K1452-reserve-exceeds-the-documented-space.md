@@ -5,7 +5,7 @@
 **Found by** a reviewer of the fixes for [K1371](K1371-feed-bypasses-the-reserve.md) and K1430, which caused it.
 
 **How it shows.** A replica has 190 to 225 MiB free on a file system of 4 GiB, a retention of 8 MiB, and 6 MB/s of writes. `/readyz` fails in a third to two thirds of the samples, until 5 s after the load has ended.
-With a retention of 32 MiB, or with 283 MiB free, it is always ready. 0.4.0 was ready in three such runs, and unready for 90 s in a fourth.
+With a retention of 32 MiB it is always ready, and so it was in one later run with 283 MiB free. 0.4.0 was ready in two such runs, and unready for 90 s in a third.
 
 **Cause.** Below 160 MiB the store refuses batches while it holds history beyond the retention, which it does if the retention is less than 5 s of writes. The manual's sizing leaves 150 MiB.
 
