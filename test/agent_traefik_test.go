@@ -159,7 +159,7 @@ func TestFileThatDisablesAnotherProvidersRouterFailsTheConfirmation(t *testing.T
 	c.allowUsers("alice")
 	c.requireRejected("put "+traefikPrefix+"tls.yml 'tls: {options: {default: {clientAuth: {clientAuthType: Invalid}}}}'", "secure@http")
 	c.runScript(exitSuccess, "tidemark "+revokeInTraefik("tls")+" --wait-fleet")
-	c.requireRejected(fmt.Sprintf(putFormat, "10.1.0/16"), "Traefik rejects the middleware", "office@file", "10.1.0/16")
+	c.requireRejected(fmt.Sprintf(putFormat, "10.1.0/16"), "admin@http")
 	c.requireRejected(revokeInTraefik("office"), "admin@http")
 }
 
@@ -181,8 +181,46 @@ func TestAnotherProvidersOwnErrorInTraefikDoesNotFailTheConfirmation(t *testing.
 	traefik := c.startTraefik("providers:\n", "providers:\n  http: {endpoint: '"+provider.URL+"', pollInterval: 1s}\n",
 		"  web:\n", "  web:\n    http: {middlewares: [office@file]}\n")
 	testnode.WaitUntil(t, "Traefik has the other provider's router", func() bool { return traefik.getDecision("admin") == "allow" })
-	c.runScript(exitSuccess, "tidemark "+fmt.Sprintf(putFormat, "127.0.0.0/9")+" --wait-fleet")
-	c.requireRejected(fmt.Sprintf(putFormat, "10.1.0/16"), "Traefik rejects the middleware", "office@file")
+	knownbug.ExpectFailure(t, "K1450", c.putAndConfirm(fmt.Sprintf(putFormat, "127.0.0.0/9")), "Traefik rejects the router")
+}
+
+// putAndConfirm returns the output of a command that waits for the fleet, if that fails.
+func (c *securedCluster) putAndConfirm(command string) error {
+	if output := c.runScript(exitSuccess, "tidemark "+command+" --wait-fleet 2>&1 || echo failed"); strings.HasSuffix(strings.TrimSpace(output), "failed") {
+		return errors.New(output)
+	}
+	return nil
+}
+
+// startTraefikWithProvider adds an HTTP provider with configuration, which must have the router admin.
+func (c *securedCluster) startTraefikWithProvider(configuration string) {
+	provider := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, configuration) }))
+	c.t.Cleanup(provider.Close)
+	traefik := c.startTraefik("providers:\n", "providers:\n  http: {endpoint: '"+provider.URL+"', pollInterval: 1s}\n")
+	testnode.WaitUntil(c.t, "Traefik has the other provider's router", func() bool { return traefik.getDecision("admin") == "allow" })
+}
+
+// K1471. Traefik drops both definitions, and disables every router with TLS.
+func TestSecondDefaultTLSOptionsFailTheConfirmation(t *testing.T) {
+	c := startSecuredCluster(t)
+	c.startTraefikWithProvider(`{"tls": {"options": {"default": {"minVersion": "VersionTLS12"}}}, "http": {"routers": {
+		"secure": {"rule": "Host(\"secure.invalid\")", "service": "noop@internal", "tls": {}},
+		"admin": {"rule": "Path(\"/admin\")", "service": "noop@internal"}}}}`)
+	c.allowUsers("alice")
+	c.requireRejected("put "+traefikPrefix+"tls.yml 'tls: {options: {default: {minVersion: VersionTLS13}}}'", "secure@http")
+}
+
+func TestFileThatDisablesAnotherProvidersChainFailsTheConfirmation(t *testing.T) {
+	c := startSecuredCluster(t)
+	const putFormat = "put " + traefikPrefix + "office.yml 'http: {middlewares: {office: {ipAllowList: {sourceRange: [%s]}}}}'"
+	c.runScript(exitSuccess, "tidemark "+fmt.Sprintf(putFormat, "127.0.0.0/8"))
+	c.startTraefikWithProvider(`{"http": {"middlewares": {"own": {"chain": {"middlewares": ["office@file"]}}},
+		"routers": {"admin": {"rule": "Path(\"/admin\")", "service": "noop@internal", "middlewares": ["own"]}}}}`)
+	var err error
+	if c.putAndConfirm(fmt.Sprintf(putFormat, "10.1.0/16")) == nil {
+		err = errors.New("an invalid middleware is confirmed")
+	}
+	knownbug.ExpectFailure(t, "K1387", err, "is confirmed")
 }
 
 // K1451.

@@ -668,7 +668,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1383](K1383-traefik-keeps-a-deleted-udp-router.md): Traefik keeps forwarding for a deleted UDP router
 - [K1385](K1385-confirmation-omits-a-late-agent.md): a confirmation omits an agent with `--allow-stale` that registers while it waits (fixed in part)
 - [K1386](K1386-persisting-opa-is-counted-for-each-retry.md): beside a rejected module, an OPA with `persist` is counted once for each retry
-- [K1387](K1387-file-disables-another-providers-router.md): a file's invalid middleware disables another provider's router, and the change is confirmed
+- [K1387](K1387-file-disables-another-providers-router.md): a file's invalid middleware disables another provider's router, and the change is confirmed (fixed in part, with K1445 and K1471)
 - [K1390](K1390-starting-agent-hides-a-stalled-one.md): a starting agent hides a stalled one from `TidemarkAgentStalled`
 - [K1391 and K1392](K1391-K1392-alerts-miss-the-writer-and-a-deleted-file.md): alerts that need the writer's metrics, and no warning for a deleted resume file
 - [K1393](K1393-region-alert-misses-at-the-default-interval.md): with the default intervals, `TidemarkFleetRegionExpired` misses most lost regions
@@ -687,7 +687,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1421](K1421-split-vote-waits-for-a-doubled-timeout.md): a split vote waits for a timeout that earlier elections have doubled (open)
 - [K1430](K1430-replica-hides-a-refused-batch.md): a paged list stops a replica's feed, and the replica reports no cause
 - [K1443](K1443-restarting-opa-raises-no-alert.md): an OPA that rejects every bundle and restarts often raises no alert (fixed in part)
-- [K1450](K1450-unrelated-router-fails-confirmations.md): another provider's own error fails every confirmation
+- [K1450](K1450-unrelated-router-fails-confirmations.md): another provider's own error fails every confirmation (open). K1470, K1472 and K1473 ended with the attempt to fix it
 - [K1451](K1451-dashboard-hides-the-reload-route.md): with `api.insecure`, the reload command names the wrong cause
 - [K1452](K1452-reserve-exceeds-the-documented-space.md): the reserve of the store exceeds the free space that the manual asks for (open)
 - [K1453](K1453-writable-file-loses-its-ttl.md): a file that is made writable while its agent is down loses its TTL (open)
