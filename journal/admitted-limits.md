@@ -84,7 +84,7 @@ A reviewer who had written none of the arguments for L1, L3, L7, L9, W1, W3, W4,
 | P12 | Records call fixed bugs open, and the manual has superseded figures | The records of [K334](bugs/K334-late-upgrade-with-an-earlier-release.md) and [K369](bugs/K369-proxy-gets-http1.md) are corrected. [The manual](../docs/performance.md) names the commit of its figures |
 | | **Tests** | |
 | T1 | The exhaustive search with reverts fails its durability check | Fixed, in the checker: [K851](bugs/K851-search-forgets-a-reverted-copy.md) |
-| T2 | The large searches, `-full`, the soak test and the applications are opt-in | They still are. The [longer runs](long-test-runs.md) have results on this release, except for the soak test, the applications, and the large searches without reverts |
+| T2 | The large searches, `-full`, the soak test and the applications are opt-in | They still are. The [longer runs](long-test-runs.md) have results on this release, of `-full` in part. None exists for the soak test, the applications, and the large searches without reverts |
 | T3 | Five recovery seeds fail | Fixed, in the simulated operator and its timeout: [K815](bugs/K815-simulated-operator-uses-up-the-recovery-timeout.md), [K670](bugs/K670-simulator-false-alarms-after-a-revert.md). Both changes were [reviewed](second-reading.md#the-repeated-fault-and-the-held-moves) |
 | T4 | `TestTree` misses its bound with some new seeds | One cause is fixed: [K1173](bugs/K1173-relay-stays-with-a-later-region.md). The other is open: [K1292](bugs/K1292-late-replicas-stay-in-the-tree.md) |
 | T5 | 9 of etcd's 315 tests fail | No promise breaks. Each is a [listed difference](../test/upstream/exceptions.txt) |

@@ -58,6 +58,8 @@ With seed 140026, the access checker reported 3 of 3 puts whose sync had failed 
 
 Two runs at a time shared five cores of a busy machine. A drawn fault also counts if its node was already down. No run in these tables violated a rule, apart from one [timing rule](#observations).
 
+After the last change to the Go code, seeds 150001 to 150007 repeated all four records on 966ca531. None had a violation, and the checkers detected their 70 alterations.
+
 ### load
 
 | Commit | Seed | Focus | Faults | Saved writes | Refused writes | Reads | Watch events | Confirmations | Changes of the voters | Restores |

@@ -189,3 +189,8 @@ Half were agents, and half had an idle prefix. None got a stale notice or refuse
 
 ## A reverted voter's reads in the simulator
 A model that did not write e3531cd4 read its allowance for a reverted voter's reads from before a confirmation, and accepted it. It covers only that process, only while no later confirmation exists, and only seeds with both a roster and a revert, which no test ran before. An expected failure counts those reads as K472.
+
+## The last changes
+A model that wrote none of them read the three corrections of the access check in [the final check](final-check.md#runs-that-failed-because-of-the-check), from their descriptions and without a run. Each follows from the manual.
+
+Three mutations were repaired, and had no second reader. One no longer compiled. The other two now name a test that catches them, because the simulator's schedules had changed. No test was changed for them.
