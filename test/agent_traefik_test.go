@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -230,4 +232,25 @@ func TestTraefikWithAnInsecureDashboardNamesTheSetting(t *testing.T) {
 	testnode.WaitUntil(t, "the agent names the setting", func() bool {
 		return strings.Contains(c.runScript(exitSuccess, "tidemark fleet"), "api.insecure is set without dashboard: false")
 	})
+}
+
+// K1475. A stub of curl records its arguments, and answers as a Traefik without errors does.
+func TestReloadOfTraefikKeepsTheAPIPathOutOfArguments(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(directory, "current"), 0o700))
+	const stub = `#!/bin/sh
+echo "$*" >>"$TIDEMARK_OUTPUT_DIR/arguments"
+case $* in */ping) printf 200 ;; *--output*) printf 418 ;; *--config*) cat >/dev/null; printf '[] 200' ;; *) printf '[] 200' ;; esac
+`
+	// A child writes the stub, because a concurrent fork of this process would keep it open for writing, and so not executable.
+	command := exec.CommandContext(t.Context(), "sh", "-ec", `printf %s "$1" >"$TIDEMARK_OUTPUT_DIR/curl"; chmod +x "$TIDEMARK_OUTPUT_DIR/curl"
+../deploy/traefik/reload-traefik http://traefik.invalid true; sed -n 's/.*prefixes: .\(.*\).$/\1/p' "$TIDEMARK_OUTPUT_DIR"/current/*.yml`, "sh", stub)
+	command.Env = append(os.Environ(), "PATH="+directory+":"+os.Getenv("PATH"), "TIDEMARK_OUTPUT_DIR="+directory, "TIDEMARK_CURSOR=1", "TIDEMARK_EXECUTABLE=true")
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	apiPrefix := strings.TrimSpace(string(output))
+	require.Regexp(t, `^/tidemark-reload-\S+$`, apiPrefix)
+	arguments, err := os.ReadFile(filepath.Join(directory, "arguments"))
+	require.NoError(t, err)
+	require.NotContains(t, string(arguments), apiPrefix)
 }

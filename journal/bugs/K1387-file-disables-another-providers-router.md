@@ -15,6 +15,6 @@ Another reviewer found two errors that the pattern missed (K1471): a second defi
 
 **Cost.** Such a router fails the confirmations even if its error has another cause: [K1450](K1450-unrelated-router-fails-confirmations.md).
 
-**What remains.** A router that reaches a file's middleware only through its own provider's chain does not name it. The failed attempt at K1450 covered that. Of a reviewer's 32 cases, it is the only one that is wrongly confirmed.
+**What remains.** A router that reaches a file's middleware only through its own provider's chain does not name it. The same holds for a service's `middlewares`, an `errors` middleware and a weighted TCP service (K1474). The failed attempt at K1450 covered the chain. Of a reviewer's 50 cases, these four are wrongly confirmed.
 
 **Test.** `test.TestFileThatDisablesAnotherProvidersRouterFailsTheConfirmation` and `test.TestSecondDefaultTLSOptionsFailTheConfirmation`. `test.TestFileThatDisablesAnotherProvidersChainFailsTheConfirmation` is expected to fail.

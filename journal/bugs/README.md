@@ -691,3 +691,4 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K1451](K1451-dashboard-hides-the-reload-route.md): with `api.insecure`, the reload command names the wrong cause
 - [K1452](K1452-reserve-exceeds-the-documented-space.md): the reserve of the store exceeds the free space that the manual asks for (open)
 - [K1453](K1453-writable-file-loses-its-ttl.md): a file that is made writable while its agent is down loses its TTL (open)
+- [K1475](K1475-process-list-shows-the-api-path.md): the process list shows the secret path of Traefik's API
